@@ -22,7 +22,7 @@ Sending that position as `progress` would be false: it lies below changes alread
 No cure fits in a full matcher. Take a reader so slow that every result changes while it reads a hundredth of them. Whatever position it is to get as `progress`, nearly all results as of that are unsent when the feed passes it, and must be
 sent after they have changed. So they must be kept beside the present ones, with their posts, or else the feed must be kept for as long as the reader likes. That halves the room for subscriptions, or lets one reader fill the log.
 
-**Tests.** `ChangeStreamTest.aReaderWhoseRoundsOutlastTheHistoryGetsProgress` and `aReaderWhoseRoundsNeverEndGetsEveryGroupAndAPositionToResumeFrom`, and `SearchTest.anAimThatIsHeldOutlastsTheStepsAfterIt`.
+**Tests.** `ChangeStreamTest.aReaderWhoseRoundsOutlastTheHistoryGetsProgress` and `aReaderWhoseRoundsNeverEndGetsEveryGroupAndAPositionToResumeFrom`, and `PageSearchTest.anAimThatIsHeldOutlastsTheStepsAfterIt`.
 `HistoriesTest.anAimThatOutgrowsTheRoomBorrowsSpareHeapAndGivesItBack` shows the loan, and `aSlowReaderGetsProgressHoweverManyResultsChange` what is open. The first case now gets `progress` after each 10,000 changes.
 
 **Cost.** The link `nearwatch-changes` is version 2. Each aim that outlasts the history costs a pass over a matcher's insertions, for at most 64 aims, and the recent history may shrink to half. Not measured.

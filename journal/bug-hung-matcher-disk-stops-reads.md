@@ -10,6 +10,6 @@
 
 **Test.** `DamageTest.aMatcherWhoseDiskHangsServesWhatOthersLendIt`.
 
-**What went wrong on the way.** A deadline on every read broke `ImportTest`, whose disk takes seconds. The search reads its own disk with none, so a slow disk with no peer still answers in the end.
+**What went wrong on the way.** A deadline on every read broke `SnapshotImportTest`, whose disk takes seconds. The search reads its own disk with none, so a slow disk with no peer still answers in the end.
 
 **Cost.** The first reads on a hanging disk take 1 s more. A disk that is merely that slow stores some bodies twice.

@@ -14,6 +14,6 @@ The histories are fitted as soon as a room's worth has been added, and the aims 
 
 The rest of a step is bounded by its batch or by the subscriptions, never by their product: `Push` has fixed queues, `Pull` an entry for each term, and `Changes` one for each watch.
 
-**Tests.** `HistoriesTest`, and `SearchTest.aimsShareWhatLeadsBackToThemAndEachKeepsItsResults`. `HostileLoadIT` sends such batches to real nodes.
+**Tests.** `HistoriesTest`, and `PageSearchTest.aimsShareWhatLeadsBackToThemAndEachKeepsItsResults`. `HostileLoadIT` sends such batches to real nodes.
 
 **Cost.** A step that pushes over a 64th of the heap's worth of entries out of the results costs the readers their round. The time of such a batch is unchanged: some seconds.

@@ -10,6 +10,6 @@ The number itself came from the page before, so after short posts a page could a
 **Fix.** Those that have left take their place in the order of hashes, and the page is cut among them too. A page gathers posts only until they fill it. If its run from the files passes 1 MiB,
 it ends with what that run brought and 16 more.
 
-**Tests.** `SearchTest.thoseThatHaveUnsubscribedSinceTakeManyPagesToo` and `aPageOfLongPostsGathersFewOfThem`.
+**Tests.** `PageSearchTest.thoseThatHaveUnsubscribedSinceTakeManyPagesToo` and `aPageOfLongPostsGathersFewOfThem`.
 
 **Cost.** Pages whose posts are in no file, as on a full disk, are shorter. Not measured.

@@ -39,9 +39,9 @@ The first rule judged only whole seconds. The three nodes shared a disk, which s
 
 ## A second try, at the leader that is late but keeps up
 
-The rule was widened: hand over after 10 s of late answers at under 110% of the usual rate. It caught that leader, and also one that was already at its limit and was sent more (`PaceTest.norHasOneThatWasAlreadyAtItsLimit`).
+The rule was widened: hand over after 10 s of late answers at under 110% of the usual rate. It caught that leader, and also one that was already at its limit and was sent more (`LeaderPaceTest.norHasOneThatWasAlreadyAtItsLimit`).
 Writers hold back what the leader cannot take, so it sees the same in both cases: the usual bytes, all late. The second would get a pause and a cold leader at its peak, so the rule was not kept.
-`PaceTest.soHasOneThatIsLateAtItsUsualRate` is expected to fail. It costs time and never a write, and a drain moves the lead by hand.
+`LeaderPaceTest.soHasOneThatIsLateAtItsUsualRate` is expected to fail. It costs time and never a write, and a drain moves the lead by hand.
 
 A third rule was worked through and not built: hand over if answers are late while no writer has its 4 MiB outstanding, which the leader can see. It would pass that test, but not mend the run that showed the bug. There 60,000 posts a second waited
 up to 2.8 s, which is 24 MB, or the full windows of six gateways. And a few importers that each wait for their answer overload a leader without filling any window.

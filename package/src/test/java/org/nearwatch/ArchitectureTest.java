@@ -7,8 +7,15 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -86,7 +93,7 @@ class ArchitectureTest {
         .resideInAnyPackage("io.netty..", "org.apache.ratis..", "java.net..", "java.nio.channels..")
         .orShould()
         .dependOnClassesThat()
-        .belongToAnyOf(Thread.class, java.nio.file.Files.class)
+        .belongToAnyOf(Thread.class, Files.class)
         .orShould()
         .callMethod(System.class, "nanoTime")
         .orShould()
@@ -94,6 +101,27 @@ class ArchitectureTest {
         .orShould()
         .callMethod(Math.class, "random")
         .check(CLASSES);
+  }
+
+  /** By the sources, since the modules that only test are not on this class path. */
+  @Test
+  void noTwoClassesHaveOneName() throws IOException {
+    List<String> names = new ArrayList<>();
+    Matcher modules =
+        Pattern.compile("<module>(.+)</module>").matcher(Files.readString(Path.of("../pom.xml")));
+    while (modules.find()) {
+      Path sources = Path.of("..", modules.group(1), "src/main/java");
+      if (Files.isDirectory(sources)) {
+        try (Stream<Path> files = Files.walk(sources)) {
+          files
+              .map(file -> file.getFileName().toString())
+              .filter(name -> name.matches("\\w+\\.java"))
+              .forEach(names::add);
+        }
+      }
+    }
+    assertThat(names).contains("Engine.java", "CheckPromises.java");
+    assertThat(names).filteredOn(name -> Collections.frequency(names, name) > 1).isEmpty();
   }
 
   private static String moduleOf(JavaClass type) {

@@ -8,11 +8,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import org.nearwatch.bench.figures.Figures;
 import org.nearwatch.bench.figures.Printout;
-import org.nearwatch.bench.http.Gateways;
-import org.nearwatch.bench.load.Run;
+import org.nearwatch.bench.figures.RunFigures;
+import org.nearwatch.bench.http.TargetGateways;
 import org.nearwatch.bench.load.Share;
+import org.nearwatch.bench.load.ShareRun;
 import org.nearwatch.bench.report.Report;
 import org.nearwatch.bench.report.ReportFiles;
 import org.nearwatch.bench.report.RunOptions;
@@ -135,10 +135,10 @@ public final class BenchCommand implements Callable<Integer> {
   private Report perform(List<URI> gateways, Tidewell tidewell, Share part, PrintWriter out)
       throws IOException, InterruptedException {
     Report report =
-        Run.perform(
-            new Run.Request(
-                new Gateways(gateways, credentials.token, credentials.authority, run.faults),
-                new Gateways(gateways, floodToken, credentials.authority, run.faults),
+        ShareRun.perform(
+            new ShareRun.Request(
+                new TargetGateways(gateways, credentials.token, credentials.authority, run.faults),
+                new TargetGateways(gateways, floodToken, credentials.authority, run.faults),
                 tidewell,
                 run,
                 part,
@@ -152,7 +152,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   private static int concludeShare(Report report, PrintWriter out) {
     var printout = new Printout(out);
-    Figures.warningsOf(report).forEach(printout::printWarning);
+    RunFigures.warningsOf(report).forEach(printout::printWarning);
     printout.printViolations(report.violations().byPromise());
     out.println(
         "share done; `nearwatch bench merge` on the reports of all shares checks the results and"

@@ -7,8 +7,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.bench.figures.FigureFiles;
-import org.nearwatch.bench.figures.Figures;
 import org.nearwatch.bench.figures.Printout;
+import org.nearwatch.bench.figures.RunFigures;
 import org.nearwatch.bench.report.Report;
 import picocli.CommandLine.Option;
 
@@ -42,7 +42,7 @@ final class Output {
   int conclude(List<Report> reports, PrintWriter out) throws IOException {
     out.println("checking against brute force");
     out.flush();
-    Figures figures = Figures.of(reports);
+    RunFigures figures = RunFigures.of(reports);
     new Printout(out).print(figures, json);
     if (directory != null) {
       FigureFiles.write(figures, directory);

@@ -38,7 +38,7 @@ public final class BatchLines {
   }
 
   /** Adds a post, with its words as {@code text} and some {@code data}. */
-  public BatchLines post(Post post) {
+  public BatchLines post(GeneratedPost post) {
     return begin("post").content(post, post.number()).ascii("}\n");
   }
 
@@ -48,7 +48,7 @@ public final class BatchLines {
    * @param expiresAt in milliseconds since 1970, or {@link Lives#NEVER}
    */
   public BatchLines post(Tidewell tidewell, long number, long expiresAt) {
-    Post post = tidewell.post(number);
+    GeneratedPost post = tidewell.post(number);
     if (tidewell.lives().isEdit(number)) {
       begin("put").name("key", "e", number);
     } else {
@@ -62,7 +62,7 @@ public final class BatchLines {
     return (expiresAt == Lives.NEVER ? this : expiry(expiresAt)).ascii("}\n");
   }
 
-  private BatchLines content(Post post, long version) {
+  private BatchLines content(GeneratedPost post, long version) {
     name("id", "p", post.number()).location(post.latE7(), post.lonE7()).text(post);
     return ascii(",\"data\":").data(version);
   }
@@ -74,11 +74,11 @@ public final class BatchLines {
   }
 
   /** Adds a subscribe. */
-  public BatchLines subscribe(Subscription subscription) {
+  public BatchLines subscribe(GeneratedSubscription subscription) {
     return subscribe("key", subscription);
   }
 
-  private BatchLines subscribe(String nameField, Subscription subscription) {
+  private BatchLines subscribe(String nameField, GeneratedSubscription subscription) {
     begin("subscribe").name(nameField, "s", subscription.number());
     location(subscription.latE7(), subscription.lonE7()).ascii(",\"keywords\":[");
     int[][] phrases = subscription.phrases();
@@ -132,13 +132,13 @@ public final class BatchLines {
     return begin("unsubscribe").ascii(",\"id\":\"").ascii(id).ascii("\"}\n");
   }
 
-  BatchLines postWithKeywords(Post post) {
+  BatchLines postWithKeywords(GeneratedPost post) {
     begin("post").name("id", "p", post.number());
     location(post.latE7(), post.lonE7());
     return (post.isPlain() ? keywords(post.words()) : text(post)).ascii("}\n");
   }
 
-  BatchLines subscribeAsRef(Subscription subscription) {
+  BatchLines subscribeAsRef(GeneratedSubscription subscription) {
     return subscribe("ref", subscription);
   }
 
@@ -196,7 +196,7 @@ public final class BatchLines {
     }
   }
 
-  private BatchLines text(Post post) {
+  private BatchLines text(GeneratedPost post) {
     reserve(LONGEST_LINE + post.words().length * Typesetter.MAX_BYTES);
     ascii(",\"text\":\"");
     size = Typesetter.write(post, true, bytes, size);

@@ -28,7 +28,7 @@ final class Composer {
   private final Vocabulary vocabulary;
   private final Phrasebook phrasebook;
   private final ZipfTable dealers;
-  private final Draft[] boilerplates;
+  private final TextDraft[] boilerplates;
 
   Composer(WorkloadOptions options, Traits traits, Vocabulary vocabulary) {
     this.options = options;
@@ -38,18 +38,20 @@ final class Composer {
     phrasebook = new Phrasebook(options, traits.phrases(), vocabulary);
     dealers = new ZipfTable(wording.dealers, 0);
     boilerplates =
-        IntStream.range(0, wording.dealers).mapToObj(this::boilerplate).toArray(Draft[]::new);
+        IntStream.range(0, wording.dealers).mapToObj(this::boilerplate).toArray(TextDraft[]::new);
   }
 
   /** Words a post, which opens with {@code first} unless that is {@link Vocabulary#NO_WORD}. */
-  Post post(long number, Location location, int first, int city, double seconds, Dice dice) {
+  GeneratedPost post(
+      long number, Location location, int first, int city, double seconds, Dice dice) {
     boolean huge = dice.chance(traits.hugePostShare());
     boolean isLong = huge || traits.maxPostChars() > 0;
     int limit = isLong ? drawChars(huge, dice) : HUGE_MAX_CHARS;
-    Draft ending = dice.chance(traits.boilerplateShare()) ? boilerplates[dealers.draw(dice)] : null;
+    TextDraft ending =
+        dice.chance(traits.boilerplateShare()) ? boilerplates[dealers.draw(dice)] : null;
     // A short listing keeps a third for its own words, and has only the start of the boilerplate.
     int ownLimit = ending == null ? limit : Math.max(limit / 3, limit - ending.chars());
-    var draft = new Draft(isLong ? limit / 5 : 16, ownLimit);
+    var draft = new TextDraft(isLong ? limit / 5 : 16, ownLimit);
     int draws =
         isLong ? Integer.MAX_VALUE : dice.between(options.minPostWords, options.maxPostWords);
     if (first != Vocabulary.NO_WORD) {
@@ -62,7 +64,8 @@ final class Composer {
     if (ending != null) {
       draft.append(ending, limit);
     }
-    var post = new Post(number, location.latE7(), location.lonE7(), draft.words(), draft.marks());
+    var post =
+        new GeneratedPost(number, location.latE7(), location.lonE7(), draft.words(), draft.marks());
     if (wording.phrasesAsWords) {
       post = Compounds.in(post, phrasebook);
     }
@@ -106,17 +109,17 @@ final class Composer {
     return dice.between(Math.min(most, least + LAST_WORD_CHARS), most);
   }
 
-  private Draft boilerplate(int dealer) {
+  private TextDraft boilerplate(int dealer) {
     var dice = new Dice(options.seed, Dice.Purpose.DEALER, dealer);
     int limit = dice.between(BOILERPLATE_MIN_CHARS, BOILERPLATE_MAX_CHARS);
-    var draft = new Draft(limit / 5, limit);
+    var draft = new TextDraft(limit / 5, limit);
     while (!draft.isFull()) {
       draw(draft, true, Atlas.COUNTRYSIDE, 0, dice);
     }
     return draft;
   }
 
-  private void draw(Draft draft, boolean punctuated, int city, double seconds, Dice dice) {
+  private void draw(TextDraft draft, boolean punctuated, int city, double seconds, Dice dice) {
     int start = draft.size();
     double kind = traits.phraseShare() > 0 ? dice.unit() : 1;
     if (kind < wording.postedPhraseShare + wording.nearMissShare) {
@@ -143,7 +146,7 @@ final class Composer {
   }
 
   /** A word that has come often is the likelier to come again, as the name of the thing does. */
-  private static int earlierWord(Draft draft, Dice dice) {
+  private static int earlierWord(TextDraft draft, Dice dice) {
     for (int i = dice.below(draft.size() + 1) - 1; i >= 0; i--) {
       if (!StopWords.has(draft.word(i))) {
         return draft.word(i);

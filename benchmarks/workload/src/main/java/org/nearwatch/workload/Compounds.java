@@ -13,7 +13,7 @@ final class Compounds {
 
   private Compounds() {}
 
-  static Post in(Post post, Phrasebook phrasebook) {
+  static GeneratedPost in(GeneratedPost post, Phrasebook phrasebook) {
     int[] words = post.words();
     var written = new int[words.length + words.length / 8];
     var marks = new byte[written.length];
@@ -38,7 +38,7 @@ final class Compounds {
         marks[size++] = post.marks()[i];
       }
     }
-    return new Post(
+    return new GeneratedPost(
         post.number(),
         post.latE7(),
         post.lonE7(),

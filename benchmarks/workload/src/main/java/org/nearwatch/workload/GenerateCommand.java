@@ -89,7 +89,7 @@ public final class GenerateCommand implements Callable<Integer> {
     }
 
     @Override
-    public void post(Post post) {
+    public void post(GeneratedPost post) {
       if (refs) {
         lines.postWithKeywords(post);
       } else {
@@ -99,7 +99,7 @@ public final class GenerateCommand implements Callable<Integer> {
     }
 
     @Override
-    public void subscribe(Subscription subscription) {
+    public void subscribe(GeneratedSubscription subscription) {
       if (refs) {
         lines.subscribeAsRef(subscription);
       } else {

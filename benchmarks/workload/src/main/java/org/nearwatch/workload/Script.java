@@ -11,10 +11,10 @@ public final class Script {
   /** Receives the writes. */
   public interface Sink {
     /** Takes a post. */
-    void post(Post post);
+    void post(GeneratedPost post);
 
     /** Takes a new subscription. */
-    void subscribe(Subscription subscription);
+    void subscribe(GeneratedSubscription subscription);
 
     /** Drops the live subscription that has this number. */
     void unsubscribe(long number);

@@ -61,7 +61,7 @@ public final class Tidewell {
   }
 
   /** Returns a post as it is at its scheduled time. For an edit, that is its listing. */
-  public Post post(long number) {
+  public GeneratedPost post(long number) {
     if (lives.inHeap(number)) {
       return inHeap(number);
     }
@@ -73,7 +73,7 @@ public final class Tidewell {
   }
 
   /** Returns a post as it would be at a time. Before 0, nothing changes but the hotspot. */
-  public Post post(long number, double seconds) {
+  public GeneratedPost post(long number, double seconds) {
     var dice = diceOf(Dice.Purpose.POST, number);
     boolean hot = dice.chance(options.hotspotShare);
     int city = hot ? atlas.hotspotCity(seconds) : atlas.drawCity(dice, Math.max(0, seconds));
@@ -81,30 +81,40 @@ public final class Tidewell {
     return worded(number, location, city, Math.max(0, seconds), dice);
   }
 
-  private Post inFlood(long number) {
+  private GeneratedPost inFlood(long number) {
     var dice = diceOf(Dice.Purpose.POST, number);
     Location location = atlas.inCity(atlas.drawCity(dice, 0), dice);
-    return new Post(
-        number, location.latE7(), location.lonE7(), Vocabulary.drawForFlood(dice), Post.NO_MARKS);
+    return new GeneratedPost(
+        number,
+        location.latE7(),
+        location.lonE7(),
+        Vocabulary.drawForFlood(dice),
+        GeneratedPost.NO_MARKS);
   }
 
-  private Post inHeap(long number) {
+  private GeneratedPost inHeap(long number) {
     var dice = diceOf(Dice.Purpose.POST, number);
     if (!lives.isAmongCrowd(number)) {
       return worded(number, atlas.inCity(0, dice), 0, 0, dice);
     }
     Location location = atlas.inCrowd(atlas.crowdCity(0), dice);
-    return new Post(
-        number, location.latE7(), location.lonE7(), vocabulary.drawForCrowd(dice), Post.NO_MARKS);
+    return new GeneratedPost(
+        number,
+        location.latE7(),
+        location.lonE7(),
+        vocabulary.drawForCrowd(dice),
+        GeneratedPost.NO_MARKS);
   }
 
-  private Post worded(long number, Location location, int city, double seconds, Dice dice) {
+  private GeneratedPost worded(
+      long number, Location location, int city, double seconds, Dice dice) {
     if (composer != null) {
       return composer.post(number, location, imposedWord(seconds, dice), city, seconds, dice);
     }
     int count = dice.between(options.minPostWords, options.maxPostWords);
     int[] words = vocabulary.draw(count, imposedWord(seconds, dice), city, seconds, dice);
-    return new Post(number, location.latE7(), location.lonE7(), words, Post.NO_MARKS);
+    return new GeneratedPost(
+        number, location.latE7(), location.lonE7(), words, GeneratedPost.NO_MARKS);
   }
 
   /** The round goes above the bits that seeds use in practice, so that it is no other seed's. */
@@ -120,7 +130,7 @@ public final class Tidewell {
   }
 
   /** Returns a subscription: a loaded one, a newcomer or one of the surge, as its number says. */
-  public Subscription subscription(long number) {
+  public GeneratedSubscription subscription(long number) {
     var dice = diceOf(Dice.Purpose.SUBSCRIPTION, number);
     int k = dice.between(1, options.maxK);
     if (number >= Schedule.FIRST_SURGE_SUBSCRIPTION) {
@@ -132,22 +142,22 @@ public final class Tidewell {
     int count = dice.between(1, options.maxKeywords);
     int[] words = vocabulary.draw(count, vocabulary.maybeDormant(dice), city, seconds, dice);
     int[][] keywords = composer == null ? singly(words) : composer.keywords(words, dice);
-    return new Subscription(
+    return new GeneratedSubscription(
         number, location.latE7(), location.lonE7(), keywords, k, filter(number));
   }
 
   /** Returns the surge's {@code index}-th subscription, from 0. */
-  public Subscription surgeSubscription(long index) {
+  public GeneratedSubscription surgeSubscription(long index) {
     return subscription(Schedule.FIRST_SURGE_SUBSCRIPTION + index);
   }
 
-  private Subscription inCrowd(long number, int k, Dice dice) {
+  private GeneratedSubscription inCrowd(long number, int k, Dice dice) {
     int crowd = (int) ((number - Schedule.FIRST_SURGE_SUBSCRIPTION) % options.surgeCrowds);
     int city = atlas.crowdCity(crowd);
     boolean pinned = options.surgeShape == WorkloadOptions.SurgeShape.PIN;
     Location location = pinned ? atlas.center(city) : atlas.inCrowd(city, dice);
     int[] words = pinned ? new int[] {Vocabulary.BUSIEST_WORD} : vocabulary.drawForCrowd(dice);
-    return new Subscription(
+    return new GeneratedSubscription(
         number, location.latE7(), location.lonE7(), singly(words), k, filter(number));
   }
 

@@ -44,7 +44,7 @@ final class Typesetter {
   }
 
   /** Writes UTF-8, ready to stand in a JSON string if asked, and returns the offset after it. */
-  static int write(Post post, boolean json, byte[] out, int offset) {
+  static int write(GeneratedPost post, boolean json, byte[] out, int offset) {
     int[] words = post.words();
     byte[][] gaps = json ? JSON_GAPS : PLAIN_GAPS;
     int end = offset;

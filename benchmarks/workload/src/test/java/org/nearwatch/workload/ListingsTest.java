@@ -26,7 +26,7 @@ class ListingsTest {
     return new Tidewell(CommandLine.populateCommand(new WorkloadOptions(), options.split(" ")));
   }
 
-  private static List<Post> posts(Tidewell tidewell, int count) {
+  private static List<GeneratedPost> posts(Tidewell tidewell, int count) {
     return IntStream.range(0, count).mapToObj(tidewell::post).toList();
   }
 
@@ -37,14 +37,14 @@ class ListingsTest {
         .toList();
   }
 
-  private static List<String> wordsOfText(Post post) {
+  private static List<String> wordsOfText(GeneratedPost post) {
     return Stream.of(post.text().toLowerCase(Locale.ROOT).replace('é', 'e').split("\\W+"))
         .filter(word -> !word.isEmpty())
         .toList();
   }
 
   /** Returns every keyword that the text mentions. */
-  private static Set<String> mentioned(Post post) {
+  private static Set<String> mentioned(GeneratedPost post) {
     List<String> words = wordsOfText(post);
     var runs = new HashSet<String>();
     for (int from = 0; from < words.size(); from++) {
@@ -57,7 +57,7 @@ class ListingsTest {
 
   @Test
   void postsHaveTheStatedLengthStopWordsAndRepeats() {
-    List<Post> posts = posts(with("--huge-post-share=0 " + LISTINGS), 3_000);
+    List<GeneratedPost> posts = posts(with("--huge-post-share=0 " + LISTINGS), 3_000);
     assertThat(posts.stream().map(post -> post.text().length()))
         .allMatch(chars -> chars >= 300 && chars <= 2_003);
     int[] words = posts.stream().flatMapToInt(post -> Arrays.stream(post.words())).toArray();
@@ -72,7 +72,7 @@ class ListingsTest {
 
   @Test
   void aTextHoldsItsWordsHoweverItIsDressed() {
-    for (Post post : posts(with(LISTINGS + " --non-ascii-share=1"), 500)) {
+    for (GeneratedPost post : posts(with(LISTINGS + " --non-ascii-share=1"), 500)) {
       assertThat(wordsOfText(post)).isEqualTo(Spelling.of(post.words()));
     }
   }
@@ -81,7 +81,7 @@ class ListingsTest {
   void aDealersPostsEndAlike() {
     var endings =
         posts(with(LISTINGS + " --dealers=1 --min-post-chars=1500"), 1_000).stream()
-            .map(Post::text)
+            .map(GeneratedPost::text)
             .collect(groupingBy(text -> text.substring(text.length() - 100), counting()));
     assertThat(Collections.max(endings.values())).isBetween(330L, 440L);
   }
@@ -139,7 +139,7 @@ class ListingsTest {
 
   @Test
   void aListingDependsOnTheOptionsAndItsNumberAlone() {
-    List<Post> inOrder = posts(with(LISTINGS), 100);
+    List<GeneratedPost> inOrder = posts(with(LISTINGS), 100);
     assertThat(with(LISTINGS).post(99).text()).isEqualTo(inOrder.getLast().text());
     assertThat(with(LISTINGS + " --seed=2").post(99).text()).isNotEqualTo(inOrder.getLast().text());
   }

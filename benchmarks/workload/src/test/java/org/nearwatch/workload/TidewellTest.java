@@ -32,7 +32,7 @@ class TidewellTest {
   @Test
   void anItemDependsOnTheSeedAndItsNumberAlone() {
     Tidewell used = with(_ -> {});
-    Post unrelated = used.post(5);
+    GeneratedPost unrelated = used.post(5);
     assertThat(used.post(77)).usingRecursiveComparison().isEqualTo(with(_ -> {}).post(77));
     assertThat(used.post(77).latE7())
         .isNotIn(unrelated.latE7(), with(o -> o.seed = 2).post(77).latE7());
@@ -79,7 +79,7 @@ class TidewellTest {
     double near =
         share(
             n -> {
-              Post post = tidewell.post(n, 61);
+              GeneratedPost post = tidewell.post(n, 61);
               return atlas.inHotspot(city, post.latE7(), post.lonE7());
             });
     assertThat(near).isCloseTo(0.3 * (1 - Math.exp(-2)), within(0.01));
@@ -147,7 +147,7 @@ class TidewellTest {
     Tidewell spot = with(_ -> {});
     Location center = spot.atlas().center(spot.atlas().crowdCity(0));
     for (int i = 0; i < 1000; i++) {
-      Subscription member = spot.surgeSubscription(i);
+      GeneratedSubscription member = spot.surgeSubscription(i);
       assertThat(Math.abs(member.latE7() - center.latE7()) / 1e7 * 111_195).isLessThan(301);
       assertThat(Arrays.stream(member.words())).hasSizeBetween(1, 3).allMatch(word -> word < 10);
     }

@@ -29,10 +29,10 @@ import org.nearwatch.gateway.json.Resplitter;
 import org.nearwatch.log.FeedBackup;
 import org.nearwatch.matcher.disk.PositionList;
 import org.nearwatch.matcher.disk.SavedGroup;
-import org.nearwatch.storage.Match;
 import org.nearwatch.storage.Question;
 import org.nearwatch.storage.Sharding;
 import org.nearwatch.storage.Stored;
+import org.nearwatch.storage.StoredMatch;
 import org.nearwatch.store.ShardDraft;
 import org.nearwatch.store.StoreSizes;
 import org.nearwatch.store.index.Inquiry;
@@ -211,11 +211,11 @@ final class StoreFounding {
       List<Result> results = new ArrayList<>();
       group.atEndOf(feed).forEachSubscription(view -> results.add(resultOf(view)));
       for (List<Result> batch : results.stream().gather(Gatherers.windowFixed(BATCH)).toList()) {
-        List<List<List<Match>>> byShard =
+        List<List<List<StoredMatch>>> byShard =
             shards.parallelStream().map(shard -> ask(shard, batch)).toList();
         for (int i = 0; i < batch.size(); i++) {
-          List<Match> found = new ArrayList<>();
-          for (List<List<Match>> answers : byShard) {
+          List<StoredMatch> found = new ArrayList<>();
+          for (List<List<StoredMatch>> answers : byShard) {
             found.addAll(answers.get(i));
           }
           differing = agrees(batch.get(i), found) ? differing : batch.get(i).question().after();
@@ -239,8 +239,8 @@ final class StoreFounding {
     }
   }
 
-  private static List<List<Match>> ask(ShardDraft shard, List<Result> batch) {
-    List<List<Match>> answers = new ArrayList<>();
+  private static List<List<StoredMatch>> ask(ShardDraft shard, List<Result> batch) {
+    List<List<StoredMatch>> answers = new ArrayList<>();
     try (View view = shard.contents().view()) {
       for (Result result : batch) {
         Inquiry inquiry = new Inquiry(result.question(), view);
@@ -253,11 +253,11 @@ final class StoreFounding {
     return answers;
   }
 
-  private boolean agrees(Result result, List<Match> found) {
+  private boolean agrees(Result result, List<StoredMatch> found) {
     byte[] subscribe = result.question().subscribe();
     LongSet unfound = new LongOpenHashSet(result.posts());
     int strangers = 0;
-    for (Match match : found) {
+    for (StoredMatch match : found) {
       if (!unfound.remove(match.position())) {
         strangers++;
         amendedMore |= amendment(match.position()).forbid(subscribe);

@@ -19,7 +19,7 @@ import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Readiness;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.io.Env;
-import org.nearwatch.engine.Rehearsal;
+import org.nearwatch.engine.EngineRehearsal;
 import org.nearwatch.engine.WarmUp;
 import org.nearwatch.gateway.GatewayNode;
 import org.nearwatch.gateway.access.Certificates;
@@ -85,7 +85,7 @@ record Wiring(
       case MATCHER -> {
         WarmUp.run(new ThisThread());
         yieldCompiler();
-        Rehearsal.run(!cluster.withRole(Role.STORE).isEmpty());
+        EngineRehearsal.run(!cluster.withRole(Role.STORE).isEmpty());
       }
       case ROUTER -> {
         RouterWarmUp.run(new ThisThread());

@@ -33,13 +33,13 @@ final class AttributeColumns {
   String choose(String typed) {
     boolean isText = typed.endsWith(AS_TEXT);
     String name = isText ? typed.substring(0, typed.length() - AS_TEXT.length()) : typed;
-    byColumn.put(Columns.plain(name), new Attribute(name, isText));
+    byColumn.put(ColumnMapping.plain(name), new Attribute(name, isText));
     return name;
   }
 
   /** A chosen column gives one attribute, and a cell with an object gives its members. */
   void add(ObjectNode attributes, String column, Cell cell) {
-    Attribute chosen = byColumn.get(Columns.plain(column));
+    Attribute chosen = byColumn.get(ColumnMapping.plain(column));
     if (chosen == null || cell.text().startsWith("{\"") || cell.text().equals("{}")) {
       Members members = JsonSyntax.members(cell.object(column));
       for (int i = 0; i < members.names().size(); i++) {

@@ -35,20 +35,25 @@ final class CsvRows {
 
   private static final Pattern RULE = Pattern.compile("[-=+:]{3,}+");
 
-  private final Text text;
+  private final FileText text;
   private final BufferedReader in;
-  private final Columns columns;
+  private final ColumnMapping columns;
   private final Header header;
   private final Dialect dialect;
   private final Rows.@Nullable Sink sink;
   private final List<String> faults = new ArrayList<>();
-  private Layout layout;
+  private RowLayout layout;
   private Footer footer = new Footer();
   private @Nullable Line lastRow;
   private boolean hasStrayQuote;
 
   /** Without a sink, it only checks. */
-  private CsvRows(Text text, Columns columns, Marks marks, boolean quotes, Rows.@Nullable Sink sink)
+  private CsvRows(
+      FileText text,
+      ColumnMapping columns,
+      SyntaxMarks marks,
+      boolean quotes,
+      Rows.@Nullable Sink sink)
       throws IOException {
     this.text = text;
     this.columns = columns;
@@ -60,9 +65,9 @@ final class CsvRows {
   }
 
   /** Quotes are text if they cannot be read as quoting, and the table is sound without. */
-  static void read(Text text, Columns columns, Marks marks, Rows.Sink sink)
+  static void read(FileText text, ColumnMapping columns, SyntaxMarks marks, Rows.Sink sink)
       throws IOException, InterruptedException {
-    boolean quotes = marks.quotes != Marks.Quotes.TEXT;
+    boolean quotes = marks.quotes != SyntaxMarks.Quotes.TEXT;
     var check = new CsvRows(text, columns, marks, quotes, null);
     List<String> faults = check.pass();
     if (check.hasStrayQuote && marks.quotes == null) {

@@ -26,7 +26,7 @@ final class Dialect {
   private static final Pattern PLAIN_BREAK = Pattern.compile("(?<!\\\\)\n");
 
   private final CSVFormat base;
-  private final Marks marks;
+  private final SyntaxMarks marks;
   private final boolean quotes;
   private @Nullable String aboutNull;
   private @Nullable String aboutEscape;
@@ -39,7 +39,7 @@ final class Dialect {
   private boolean opensInLastRow;
   private boolean hasQuotedValue;
 
-  Dialect(CSVFormat base, Marks marks, boolean quotes) {
+  Dialect(CSVFormat base, SyntaxMarks marks, boolean quotes) {
     this.base = base;
     this.marks = marks;
     this.quotes = quotes;
@@ -60,7 +60,7 @@ final class Dialect {
   }
 
   private boolean escapes() {
-    return marks.backslashes == Marks.Backslashes.ESCAPE;
+    return marks.backslashes == SyntaxMarks.Backslashes.ESCAPE;
   }
 
   static Line lineOf(long number, CSVRecord record) {
@@ -76,7 +76,8 @@ final class Dialect {
     String missing = escapes() ? Escapes.MISSING : ESCAPED_NULL;
     List<Cell> cells = new ArrayList<>(record.size());
     for (String value : record.values()) {
-      boolean isMissing = value == null ? marks.nulls != Marks.Null.TEXT : value.equals(missing);
+      boolean isMissing =
+          value == null ? marks.nulls != SyntaxMarks.Null.TEXT : value.equals(missing);
       cells.add(new Cell(isMissing ? "" : textOf(value), Cell.Type.TABLE));
     }
     return cells;
@@ -102,7 +103,7 @@ final class Dialect {
   }
 
   /** Looks at a whole row. */
-  void notice(Line line, CSVRecord record, Layout layout) {
+  void notice(Line line, CSVRecord record, RowLayout layout) {
     opensInLastRow = false;
     if (aboutUnplaced == null && layout.hasOnlyWords(line.cells())) {
       aboutUnplaced =

@@ -34,7 +34,7 @@ record Header(CSVFormat format, long line, long lastLine, List<String> names, Li
   }
 
   /** Reads through the header, and no further. */
-  static Header find(BufferedReader in, Columns columns) throws IOException {
+  static Header find(BufferedReader in, ColumnMapping columns) throws IOException {
     List<Search> searches =
         new ArrayList<>(Stream.of(',', ';', '\t', '|').map(Search::new).toList());
     for (long number = 1; number <= WITHIN_LINES && !searches.isEmpty(); number++) {
@@ -61,7 +61,7 @@ record Header(CSVFormat format, long line, long lastLine, List<String> names, Li
     for (String cell : cells) {
       // Where two files were joined, a byte-order mark hides the first quote from the parser.
       String name = Typed.trim(cell.replaceFirst("(?s)^\uFEFF\"(.*)\"$", "$1"));
-      names.add(name.isEmpty() ? Layout.unnamed(names.size()) : name);
+      names.add(name.isEmpty() ? RowLayout.unnamed(names.size()) : name);
     }
     return names;
   }
@@ -81,7 +81,7 @@ record Header(CSVFormat format, long line, long lastLine, List<String> names, Li
               .get();
     }
 
-    @Nullable Header take(long number, String text, Columns columns) throws IOException {
+    @Nullable Header take(long number, String text, ColumnMapping columns) throws IOException {
       lines.add(text);
       CSVFormat lenient = format.builder().setTrailingData(true).get();
       List<CSVRecord> records;

@@ -45,12 +45,12 @@ final class JsonRows {
   private static final int MOST_LAYOUTS = 1000;
 
   private final BufferedReader in;
-  private final Columns columns;
+  private final ColumnMapping columns;
   private final @Nullable Sink sink;
-  private final Map<Shape, Layout> layouts = new HashMap<>();
+  private final Map<Shape, RowLayout> layouts = new HashMap<>();
 
   /** Without a sink, it only looks for what refuses the whole file. */
-  JsonRows(BufferedReader in, Columns columns, @Nullable Sink sink) {
+  JsonRows(BufferedReader in, ColumnMapping columns, @Nullable Sink sink) {
     this.in = in;
     this.columns = columns;
     this.sink = sink;
@@ -201,7 +201,7 @@ final class JsonRows {
       if (!isFeature && isUnplaced(members.names())) {
         Nested.addPlace(members, columns, line);
       }
-      Layout layout = layoutOf(line, new Shape(members.names(), isFeature));
+      RowLayout layout = layoutOf(line, new Shape(members.names(), isFeature));
       if (sink != null) {
         Row row = layout.read(line, members.cells());
         if (isFeature) {
@@ -224,12 +224,12 @@ final class JsonRows {
 
   /** A shape that has a layout has been asked before. */
   private boolean isUnplaced(List<String> names) {
-    Layout known = layouts.get(new Shape(names, false));
+    RowLayout known = layouts.get(new Shape(names, false));
     return known != null ? known.placeColumns().isEmpty() : columns.lacksPlace(names);
   }
 
-  private Layout layoutOf(long line, Shape shape) throws IOException {
-    Layout layout = layouts.get(shape);
+  private RowLayout layoutOf(long line, Shape shape) throws IOException {
+    RowLayout layout = layouts.get(shape);
     if (layout == null) {
       if (layouts.size() == MOST_LAYOUTS) {
         layouts.clear();

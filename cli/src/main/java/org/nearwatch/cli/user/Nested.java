@@ -23,7 +23,7 @@ final class Nested {
   private Nested() {}
 
   /** Adds the values that {@code --column} names by a path, as in {@code seller.lat}. */
-  static void addChosen(Members row, Columns columns) {
+  static void addChosen(Members row, ColumnMapping columns) {
     for (String path : columns.chosenPaths()) {
       if (row.names().stream().noneMatch(path::equalsIgnoreCase)) {
         Members inside = row;
@@ -40,7 +40,7 @@ final class Nested {
   }
 
   /** Gives a row that has no latitude or longitude of its own those of its one nested location. */
-  static void addPlace(Members row, Columns columns, long line) throws IOException {
+  static void addPlace(Members row, ColumnMapping columns, long line) throws IOException {
     List<Place> places = new ArrayList<>();
     int at = -1;
     for (int member = 0; member < row.names().size(); member++) {
@@ -77,7 +77,8 @@ final class Nested {
     }
   }
 
-  private static List<Place> placesIn(Cell cell, Columns columns, long line) throws IOException {
+  private static List<Place> placesIn(Cell cell, ColumnMapping columns, long line)
+      throws IOException {
     Members object = JsonSyntax.members(cell);
     if (object.get("type").text().equals("Point")) {
       GeoJson.checkSystem(line, object.get("crs"));

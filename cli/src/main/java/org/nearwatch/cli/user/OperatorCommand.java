@@ -17,7 +17,7 @@ import picocli.CommandLine.Parameters;
 
 /** The commands that change the plan for an operator. */
 public abstract class OperatorCommand implements Callable<Integer> {
-  @Mixin Connection connection;
+  @Mixin ConnectionOptions connection;
 
   /** Does the work, and returns what to tell the operator. */
   abstract String carryOut(Nearwatch client) throws IOException, InterruptedException;

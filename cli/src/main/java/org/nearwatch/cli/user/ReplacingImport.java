@@ -24,7 +24,7 @@ final class ReplacingImport extends Import {
   record Previous(Path file, Rows reader) {}
 
   private final Destination destination;
-  private final Columns columns;
+  private final ColumnMapping columns;
   private final @Nullable Previous previous;
   private final Instant began = Instant.now().truncatedTo(ChronoUnit.SECONDS);
   private final String expiredNote =

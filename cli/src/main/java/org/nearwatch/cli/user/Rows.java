@@ -13,7 +13,7 @@ import java.nio.file.Path;
  * Refusal} comes before the sink has had any row. Only a pipe of JSON objects is read as it comes,
  * since it may never end, and each object shows by itself whether it is whole.
  */
-record Rows(Columns columns, Marks marks) {
+record Rows(ColumnMapping columns, SyntaxMarks marks) {
   static final String NOT_UTF_8 = "is not UTF-8 text; in a spreadsheet, save it as \"CSV UTF-8\"";
 
   /**
@@ -53,7 +53,7 @@ record Rows(Columns columns, Marks marks) {
   }
 
   void read(Path file, Sink sink) throws IOException, InterruptedException {
-    try (Text text = Text.of(file)) {
+    try (FileText text = FileText.of(file)) {
       read(text, sink);
     }
   }
@@ -64,7 +64,7 @@ record Rows(Columns columns, Marks marks) {
     var bytes = new BufferedInputStream(input);
     bytes.mark(Integer.MAX_VALUE);
     if (isPipe) {
-      BufferedReader in = Text.decoded(bytes);
+      BufferedReader in = FileText.decoded(bytes);
       JsonRows.Form form = JsonRows.formOf(in);
       if (form == JsonRows.Form.LINES || form == JsonRows.Form.SPREAD) {
         bytes.mark(0);
@@ -74,12 +74,12 @@ record Rows(Columns columns, Marks marks) {
     }
     bytes.reset();
     bytes.mark(0);
-    try (Text text = Text.spooled(bytes, isPipe, folder)) {
+    try (FileText text = FileText.spooled(bytes, isPipe, folder)) {
       read(text, sink);
     }
   }
 
-  private void read(Text text, Sink sink) throws IOException, InterruptedException {
+  private void read(FileText text, Sink sink) throws IOException, InterruptedException {
     try {
       JsonRows.Form form = JsonRows.formOf(text.open());
       if (form == null) {

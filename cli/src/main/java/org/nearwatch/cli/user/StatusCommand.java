@@ -25,7 +25,7 @@ public final class StatusCommand implements Callable<Integer> {
   private static final int EVENTS_SHOWN = 10;
 
   @Spec CommandSpec spec;
-  @Mixin Connection connection;
+  @Mixin ConnectionOptions connection;
 
   @Option(names = "--json", description = "Print all of /v1/cluster instead.")
   boolean json;

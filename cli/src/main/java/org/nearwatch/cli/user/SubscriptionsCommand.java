@@ -22,7 +22,7 @@ import picocli.CommandLine.Spec;
     description = "List subscriptions, one a line. The cluster needs a store.")
 public final class SubscriptionsCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
-  @Mixin Connection connection;
+  @Mixin ConnectionOptions connection;
 
   @Option(
       names = "--owner",

@@ -18,7 +18,7 @@ import picocli.CommandLine.Spec;
 @Command(name = "unsubscribe", description = "End subscriptions.")
 public final class UnsubscribeCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
-  @Mixin Connection connection;
+  @Mixin ConnectionOptions connection;
 
   @Parameters(paramLabel = "ID")
   List<String> ids = new ArrayList<>();

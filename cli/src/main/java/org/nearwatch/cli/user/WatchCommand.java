@@ -27,7 +27,7 @@ import picocli.CommandLine.Spec;
 @Command(name = "watch", description = "Print the results of subscriptions as they change.")
 public final class WatchCommand implements Callable<Integer>, WatchListener {
   @Spec CommandSpec spec;
-  @Mixin Connection connection;
+  @Mixin ConnectionOptions connection;
 
   @Parameters(paramLabel = "ID", arity = "1..*")
   List<String> ids;

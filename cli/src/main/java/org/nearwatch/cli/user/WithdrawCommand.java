@@ -14,7 +14,7 @@ import picocli.CommandLine.Spec;
 @Command(name = "withdraw", description = "Take posts down. The cluster needs a store.")
 public final class WithdrawCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
-  @Mixin Connection connection;
+  @Mixin ConnectionOptions connection;
 
   @Parameters(paramLabel = "ID", arity = "1..*")
   List<String> ids;

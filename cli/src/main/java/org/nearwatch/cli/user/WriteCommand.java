@@ -27,7 +27,7 @@ import picocli.CommandLine.Spec;
 /** Sends one write given by options, or all those in a file. */
 public abstract sealed class WriteCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
-  @Mixin Connection connection;
+  @Mixin ConnectionOptions connection;
 
   @Parameters(
       arity = "0..1",
@@ -65,7 +65,7 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
       description = "Take a field from this column of FILE, as in lat=Y or text=Headline,Body.")
   List<String> columns = new ArrayList<>();
 
-  @Mixin Marks marks;
+  @Mixin SyntaxMarks marks;
   @Mixin Notation notation;
 
   @Option(
@@ -84,7 +84,7 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
   }
 
   Rows reader(PrintWriter notes) {
-    return new Rows(new Columns(kind(), columns, notation, notes), marks);
+    return new Rows(new ColumnMapping(kind(), columns, notation, notes), marks);
   }
 
   static void putJson(ObjectNode fields, String name, @Nullable String json) {

@@ -378,7 +378,8 @@ class FileImportTest {
 
   private Rows reader(WriteKind kind) {
     return new Rows(
-        new Columns(kind, List.of(), new Notation(), new PrintWriter(err)), new Marks());
+        new ColumnMapping(kind, List.of(), new Notation(), new PrintWriter(err)),
+        new SyntaxMarks());
   }
 
   private int run(Destination to, WriteKind kind, byte[] content)

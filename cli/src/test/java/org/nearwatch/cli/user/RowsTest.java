@@ -519,9 +519,11 @@ class RowsTest {
     return String.valueOf(refusal.getMessage());
   }
 
-  /** Each option is one of {@link Marks} or {@link Notation}, or a value of {@code --column}. */
+  /**
+   * Each option is one of {@link SyntaxMarks} or {@link Notation}, or a value of {@code --column}.
+   */
   private static Rows reader(WriteKind kind, String... options) {
-    var marks = new Marks();
+    var marks = new SyntaxMarks();
     var notation = new Notation();
     new CommandLine(marks)
         .addMixin("notation", notation)
@@ -529,7 +531,7 @@ class RowsTest {
         .parseArgs(Stream.of(options).filter(each -> each.startsWith("--")).toArray(String[]::new));
     List<String> choices = Stream.of(options).filter(each -> !each.startsWith("--")).toList();
     return new Rows(
-        new Columns(kind, choices, notation, new PrintWriter(Writer.nullWriter())), marks);
+        new ColumnMapping(kind, choices, notation, new PrintWriter(Writer.nullWriter())), marks);
   }
 
   static List<String> read(WriteKind kind, String file, String... choices)

@@ -20,7 +20,7 @@ import org.nearwatch.client.Nearwatch;
  */
 public final class NearwatchSinkTask extends SinkTask {
   private @Nullable Nearwatch client;
-  private @Nullable PostFields fields;
+  private @Nullable PostMapping fields;
 
   /**
    * The retry keys come from this. It stays while Connect repeats one batch, so a try that arrives

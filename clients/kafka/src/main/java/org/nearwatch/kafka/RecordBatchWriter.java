@@ -25,7 +25,7 @@ import org.nearwatch.client.Receipt;
  */
 record RecordBatchWriter(
     Nearwatch client,
-    PostFields fields,
+    PostMapping fields,
     UUID name,
     BiConsumer<SinkRecord, RuntimeException> onBad) {
   /** The certificate is not trusted, which the client tries again at other gateways. */
@@ -60,7 +60,7 @@ record RecordBatchWriter(
     Map<String, Deque<SinkRecord>> byId = new LinkedHashMap<>();
     for (SinkRecord record : records) {
       try {
-        byId.computeIfAbsent(PostFields.idOf(record.key()), id -> new ArrayDeque<>(1)).add(record);
+        byId.computeIfAbsent(PostMapping.idOf(record.key()), id -> new ArrayDeque<>(1)).add(record);
       } catch (DataException e) {
         onBad.accept(record, e);
       }

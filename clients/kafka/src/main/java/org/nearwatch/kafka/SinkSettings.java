@@ -52,8 +52,8 @@ final class SinkSettings extends AbstractConfig {
             "Fields that are only shown with a post.");
   }
 
-  PostFields postFields() {
-    return new PostFields(getList(TEXT), getList(ATTRIBUTES), getList(DATA));
+  PostMapping postFields() {
+    return new PostMapping(getList(TEXT), getList(ATTRIBUTES), getList(DATA));
   }
 
   Nearwatch connect() {

@@ -71,7 +71,7 @@ class RecordBatchWriterTest {
     server.start();
     String url = "http://localhost:" + server.getAddress().getPort();
     try (Nearwatch client = Nearwatch.at(url).patience(Duration.ofMillis(200)).connect()) {
-      var fields = new PostFields(List.of("text"), List.of(), List.of());
+      var fields = new PostMapping(List.of("text"), List.of(), List.of());
       new RecordBatchWriter(
               client, fields, name, (record, cause) -> badOffsets.add(record.kafkaOffset()))
           .write(records);

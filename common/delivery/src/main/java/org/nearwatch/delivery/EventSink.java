@@ -23,7 +23,7 @@ public interface EventSink {
    * @param matches those posts in the same order; on a delta stream, only the ones that this
    *     subscription's previous event lacked, and on a compact one all that are past a removed one
    */
-  void result(int index, long position, long[] order, List<Post> matches);
+  void result(int index, long position, long[] order, List<SharedPost> matches);
 
   /** A result may follow, so the sink can load what it needs. The value means nothing. */
   default long touch(int index) {

@@ -33,7 +33,7 @@ public final class Parcels {
   /** Adds a message. Those that have gathered leave at once if they are as long as a full frame. */
   public void add(int channel, byte[] data, int from, int length) {
     out.varint(channel).bytes(data, from, length);
-    if (out.size() >= Protocol.FRAME_BYTES) {
+    if (out.size() >= DeliveryProtocol.FRAME_BYTES) {
       send();
     }
   }

@@ -11,7 +11,7 @@ public sealed interface ReadOutcome {
    * @param matches nearest first
    */
   @SuppressWarnings("ArrayRecordComponent") // Handed over once, and never compared.
-  record Found(long position, byte[] subscribe, List<Post> matches) implements ReadOutcome {}
+  record Found(long position, byte[] subscribe, List<SharedPost> matches) implements ReadOutcome {}
 
   /** It was unsubscribed at or before {@code position}. */
   record Gone(long position) implements ReadOutcome {}

@@ -1,6 +1,6 @@
 /**
  * Carries results from matchers to readers. This package has the {@link
- * org.nearwatch.delivery.Protocol} and what both ends share. Package {@code server} is the
+ * org.nearwatch.delivery.DeliveryProtocol} and what both ends share. Package {@code server} is the
  * matcher's end and {@code client} is the gateway's, and neither uses the other.
  *
  * <p>One fact does most of the work: a copy knows when each match entered a result, and when the

@@ -70,7 +70,7 @@ class ChaosTest {
 
   private void run(long seed, int matchers) {
     long bytes = seed % 2 == 0 ? 2000 : 1 << 30;
-    Limits limits = new Limits(100_000, 1000, bytes, bytes);
+    DeliveryLimits limits = new DeliveryLimits(100_000, 1000, bytes, bytes);
     rig = new Rig(seed, matchers, GROUPS, limits, market == null ? new TestFeed() : market);
     random = rig.random;
     rig.world.network().setSlowestMillis(1 + random.nextInt(30));
@@ -181,10 +181,10 @@ class ChaosTest {
 
   private void check(SubscriptionKey key, long least, ReadOutcome outcome) {
     switch (outcome) {
-      case ReadOutcome.Found(long position, _, List<Post> matches) -> {
+      case ReadOutcome.Found(long position, _, List<SharedPost> matches) -> {
         assertThat(position).isGreaterThanOrEqualTo(Math.max(least, key.position()));
         assertThat(rig.feed.isGone(key, position)).isFalse();
-        assertThat(matches).map(Post::position).isEqualTo(rig.feed.result(key, position));
+        assertThat(matches).map(SharedPost::position).isEqualTo(rig.feed.result(key, position));
         readsFound++;
       }
       case ReadOutcome.Lost lost -> throw new AssertionError("nothing was given up: " + lost);

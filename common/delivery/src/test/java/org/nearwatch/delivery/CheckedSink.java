@@ -90,7 +90,7 @@ final class CheckedSink implements EventSink {
   }
 
   @Override
-  public void result(int index, long at, long[] order, List<Post> matches) {
+  public void result(int index, long at, long[] order, List<SharedPost> matches) {
     event(index, at);
     results++;
     Iterator<Long> old = latest.getOrDefault(index, List.of()).iterator();
@@ -98,7 +98,7 @@ final class CheckedSink implements EventSink {
         Arrays.stream(order).map(post -> compact && post == 0 ? old.next() : post).boxed().toList();
     requireExact(index, shown, at);
     List<Long> before = latest.put(index, shown);
-    added = matches.stream().map(Post::position).toList();
+    added = matches.stream().map(SharedPost::position).toList();
     boolean isCarried = carried.remove(index);
     if (isCarried && feed instanceof MarketFeed) {
       // It may repeat what came since known_at, and so need only bring the reader up to date.
@@ -116,7 +116,7 @@ final class CheckedSink implements EventSink {
       added.forEach(post -> held.add(shown.indexOf(post), post));
       assertThat(held.subList(0, shown.size())).as("insertions give the result").isEqualTo(shown);
     }
-    for (Post post : matches) {
+    for (SharedPost post : matches) {
       assertThat(Arrays.equals(post.record(), feed.record(post.position()))).isTrue();
     }
   }

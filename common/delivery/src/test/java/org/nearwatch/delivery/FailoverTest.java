@@ -104,7 +104,7 @@ class FailoverTest {
   @ValueSource(ints = {200, 300, 400, 600})
   void aDistantGatewayDoesNotChangeCopiesFasterThanTheyCanAnswer(int oneWayMillis) {
     for (long seed = 1; seed <= 6; seed++) {
-      Rig rig = new Rig(seed, 2, 1, Limits.DEFAULT);
+      Rig rig = new Rig(seed, 2, 1, DeliveryLimits.DEFAULT);
       List<SubscriptionKey> keys = rig.subscribeMany(5, 1, 3);
       rig.traffic = () -> rig.postNearer(1);
       for (TestMatcher matcher : rig.matchers) {

@@ -105,7 +105,7 @@ class LagTest {
   @Test
   void streamsBehindALaggingGroupStayInBoundsWithoutAskingAgain() {
     long limit = 400_000;
-    Rig rig = new Rig(1, 8, 8, new Limits(1000, 10, limit, limit));
+    Rig rig = new Rig(1, 8, 8, new DeliveryLimits(1000, 10, limit, limit));
     List<CheckedSink> sinks = streamsOverAllGroups(rig);
     rig.matchers.subList(0, 2).forEach(matcher -> matcher.lagTicks = 3 * TICKS_A_SECOND);
     long most = 0;

@@ -17,7 +17,7 @@ import org.nearwatch.engine.Engine;
 import org.nearwatch.engine.SubscriptionView;
 import org.nearwatch.engine.Want;
 import org.nearwatch.testkit.Market;
-import org.nearwatch.testkit.Search;
+import org.nearwatch.testkit.MarketSearch;
 
 /** A feed with a store, whose posts come and go. With one spare each, results are often short. */
 final class MarketFeed extends TestFeed {
@@ -25,7 +25,7 @@ final class MarketFeed extends TestFeed {
   BooleanSupplier refills = () -> true;
 
   private final Market market = new Market(0, _ -> 0);
-  private final Map<Long, Search> searches = new HashMap<>();
+  private final Map<Long, MarketSearch> searches = new HashMap<>();
   private final Map<Long, Market.Listing> listings = new HashMap<>();
   private final Set<Long> insideEdits = new HashSet<>();
 
@@ -43,7 +43,7 @@ final class MarketFeed extends TestFeed {
 
   @Override
   long post(int latE7, int lonE7, String word, int bodyBytes) {
-    Market.Listing post = market.post(latE7, lonE7, word, Search.ANY_PRICE);
+    Market.Listing post = market.post(latE7, lonE7, word, MarketSearch.ANY_PRICE);
     listings.put(post.position, post);
     written = true;
     return post.position;
@@ -74,8 +74,9 @@ final class MarketFeed extends TestFeed {
   SubscriptionKey subscribe(int latE7, int lonE7, String word, int k, boolean existing) {
     double cap = Double.POSITIVE_INFINITY;
     var wish =
-        new Search.Wish(k, 1, existing, cap, List.of(word), List.of(), List.of(), Search.ANY_PRICE);
-    Search search = market.subscribe(latE7, lonE7, wish);
+        new MarketSearch.Wish(
+            k, 1, existing, cap, List.of(word), List.of(), List.of(), MarketSearch.ANY_PRICE);
+    MarketSearch search = market.subscribe(latE7, lonE7, wish);
     searches.put(search.key.position(), search);
     written = true;
     return search.key;
@@ -92,7 +93,7 @@ final class MarketFeed extends TestFeed {
 
   @Override
   void endTick() {
-    for (Search search : market.searchesAt(position())) {
+    for (MarketSearch search : market.searchesAt(position())) {
       Want want = engine.want(search.key.position());
       if (want != null && refills.getAsBoolean()) {
         written = true;

@@ -34,7 +34,7 @@ class OverloadTest {
 
   @Test
   void shortOfMemoryAStalledStreamHoldsNothingAndResumesWithExactDeltas() {
-    Rig rig = new Rig(1, 2, 1, new Limits(1000, 10, 10_000, 10_000));
+    Rig rig = new Rig(1, 2, 1, new DeliveryLimits(1000, 10, 10_000, 10_000));
     CheckedSink slow = rig.watch(rig.subscribeMany(100, 1, 20));
     rig.postNearer(1);
     rig.awaitFresh(slow, 200);
@@ -65,7 +65,7 @@ class OverloadTest {
 
   @Test
   void streamsWithoutDeltasKeepNoMoreBodiesThanTheLimit() {
-    Rig rig = new Rig(1, 2, 1, new Limits(1000, 10, 1 << 30, 20_000));
+    Rig rig = new Rig(1, 2, 1, new DeliveryLimits(1000, 10, 1 << 30, 20_000));
     CheckedSink sink = rig.watch(rig.subscribeMany(50, 1, 5), 0, false, 50);
     rig.traffic = () -> rig.postNearer(1, 1000);
     for (int n = 0; n < 20; n++) {
@@ -172,7 +172,7 @@ class OverloadTest {
     List<CheckedSink> sinks = new ArrayList<>();
     for (int i = 0; i < 6; i++) {
       gateways.add(rig.world.node(new Address("other-" + i, 1)));
-      var client = new DeliveryClient(gateways.getLast().boot(), 0, Limits.DEFAULT);
+      var client = new DeliveryClient(gateways.getLast().boot(), 0, DeliveryLimits.DEFAULT);
       client.follow(rig.feed.plan());
       sinks.add(new CheckedSink(rig.world, rig.feed, keys, 0, true));
       sinks.getLast().stream = client.watch(new Watching(keys, 0, 0, true, 50), sinks.getLast());
@@ -197,7 +197,7 @@ class OverloadTest {
 
   @Test
   void watchesBeyondAGatewaysOrAMatchersLimitAreRefusedAndHarmNoOthers() {
-    Rig rig = new Rig(1, 2, 1, new Limits(100, 10, 1 << 20, 1 << 20));
+    Rig rig = new Rig(1, 2, 1, new DeliveryLimits(100, 10, 1 << 20, 1 << 20));
     for (TestMatcher matcher : rig.matchers) {
       matcher.node.kill();
       matcher.maxRequests = 50;

@@ -14,7 +14,7 @@ class RemovalsTest {
   private static final int LON = Rig.DEGREE / 2;
 
   private final MarketFeed feed = new MarketFeed();
-  private final Rig rig = new Rig(1, 2, 1, Limits.DEFAULT, feed);
+  private final Rig rig = new Rig(1, 2, 1, DeliveryLimits.DEFAULT, feed);
 
   /** Posts that lie ever further from the group's subscriptions. */
   private List<Long> ladder(int count) {
@@ -148,7 +148,7 @@ class RemovalsTest {
     rig.world.await("the read", 500, () -> outcome.get() != null);
 
     assertThat(((ReadOutcome.Found) outcome.get()).matches())
-        .map(Post::position)
+        .map(SharedPost::position)
         .containsExactly(posts.get(2));
     assertThat(rig.matchersFigure("watches")).isZero();
   }

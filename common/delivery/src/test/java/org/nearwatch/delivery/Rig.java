@@ -38,11 +38,11 @@ final class Rig {
   private final Env gateway;
   private int nearness = DEGREE / 4;
 
-  Rig(long seed, int matcherCount, int groups, Limits limits) {
+  Rig(long seed, int matcherCount, int groups, DeliveryLimits limits) {
     this(seed, matcherCount, groups, limits, new TestFeed());
   }
 
-  Rig(long seed, int matcherCount, int groups, Limits limits, TestFeed feed) {
+  Rig(long seed, int matcherCount, int groups, DeliveryLimits limits, TestFeed feed) {
     this.feed = feed;
     world = new SimWorld(seed);
     random = new SplittableRandom(seed);
@@ -71,7 +71,7 @@ final class Rig {
   }
 
   Rig(int matcherCount, int groups) {
-    this(1, matcherCount, groups, Limits.DEFAULT);
+    this(1, matcherCount, groups, DeliveryLimits.DEFAULT);
   }
 
   static NodeSpec spec(String name, Role role) {

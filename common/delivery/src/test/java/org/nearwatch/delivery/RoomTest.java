@@ -47,7 +47,7 @@ class RoomTest {
 
   @Test
   void endedWatchesKeepPartOfTheirPlacesUntilTheirStreamCloses() {
-    Rig rig = new Rig(1, 2, 1, new Limits(1000, 10, 1 << 20, 1 << 20));
+    Rig rig = new Rig(1, 2, 1, new DeliveryLimits(1000, 10, 1 << 20, 1 << 20));
     List<SubscriptionKey> keys = rig.subscribeMany(601, 1, 1);
     keys.subList(1, 601).forEach(rig.feed::unsubscribe);
     CheckedSink sink = rig.watch(keys);

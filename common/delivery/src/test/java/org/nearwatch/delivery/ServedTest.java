@@ -16,7 +16,8 @@ import org.nearwatch.testkit.KnownBug;
 
 /** The position that a gateway's proof of freshness rests on. */
 class ServedTest {
-  private final Rig rig = new Rig(1, 2, 1, new Limits(100_000, 1000, 1 << 28, /* keptBytes= */ 0));
+  private final Rig rig =
+      new Rig(1, 2, 1, new DeliveryLimits(100_000, 1000, 1 << 28, /* keptBytes= */ 0));
   private final List<SubscriptionKey> keys = rig.subscribeMany(20, 1, 2);
 
   ServedTest() {

@@ -105,7 +105,7 @@ class StalledReadersTest {
   @Test
   void theirFirstResultsStayWithinTheLimitOfMemory() {
     long limit = 4 << 20;
-    rig = new Rig(1, 2, 2, new Limits(1_000_000, 10, limit, limit));
+    rig = new Rig(1, 2, 2, new DeliveryLimits(1_000_000, 10, limit, limit));
     List<SubscriptionKey> keys = rig.subscribeMany(50, 1, 2);
     rig.postNearer(1, 1000);
     rig.world.runFor(300);

@@ -41,7 +41,7 @@ class StreamTest {
     List<Long> nearest = List.of(rig.postNearer(1), rig.postNearer(1)).reversed();
     ReadOutcome.Found found = (ReadOutcome.Found) rig.read(key, rig.feed.position());
     assertThat(found.subscribe()).isEqualTo(rig.feed.record(key.position()));
-    assertThat(found.matches()).map(Post::position).isEqualTo(nearest);
+    assertThat(found.matches()).map(SharedPost::position).isEqualTo(nearest);
 
     long ended = rig.feed.unsubscribe(key);
     assertThat(rig.read(key, ended)).isEqualTo(new ReadOutcome.Gone(ended));
@@ -114,6 +114,6 @@ class StreamTest {
     rig.traffic = () -> rig.postNearer(1);
     rig.world.runFor(3000);
     assertThat(rig.matchersFigure("delivery_frames_total") - before)
-        .isBetween(20L, 2L * 3000 / Protocol.HEARTBEAT_MILLIS + 2);
+        .isBetween(20L, 2L * 3000 / DeliveryProtocol.HEARTBEAT_MILLIS + 2);
   }
 }

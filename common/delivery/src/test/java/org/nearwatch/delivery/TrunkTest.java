@@ -25,13 +25,14 @@ class TrunkTest {
   private boolean spoilsNext;
 
   TrunkTest() {
-    rig.world.network().tap(Protocol.SERVICE.name(), () -> this::pass);
+    rig.world.network().tap(DeliveryProtocol.SERVICE.name(), () -> this::pass);
     Env env = rig.world.node(GATEWAY).boot();
     Trunks trunks = new Trunks(env);
     List<SubscriptionKey> keys = List.of(rig.subscribe(1, 2));
     rig.traffic = () -> rig.postNearer(1);
     for (int thread = 0; thread < 3; thread++) {
-      var client = new DeliveryClient(trunks.lendTo(env), 0, Limits.DEFAULT, new AtomicInteger());
+      var client =
+          new DeliveryClient(trunks.lendTo(env), 0, DeliveryLimits.DEFAULT, new AtomicInteger());
       client.follow(rig.feed.plan());
       CheckedSink sink = new CheckedSink(rig.world, rig.feed, keys, 0, true);
       sink.stream = client.watch(new Watching(keys, 0, 0, true, 50), sink);
@@ -57,7 +58,7 @@ class TrunkTest {
   void threeThreadsCostNoMorePacketsThanOne() {
     packets = 0;
     rig.world.runFor(1000);
-    int heartbeats = 16 * 1000 / Protocol.HEARTBEAT_MILLIS;
+    int heartbeats = 16 * 1000 / DeliveryProtocol.HEARTBEAT_MILLIS;
     int everySecondCut = 1000 / (2 * Rig.TICK_MILLIS);
     assertThat(packets).isLessThanOrEqualTo(heartbeats + everySecondCut + 5);
   }

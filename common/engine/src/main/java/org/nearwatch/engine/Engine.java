@@ -39,7 +39,7 @@ public final class Engine {
   /** The two engines of a {@link #split}. */
   public record Halves(Engine matching, Engine rest) {}
 
-  /** Hears of a post in a result that has a {@link Match#shard}. */
+  /** Hears of a post in a result that has a {@link RankedMatch#shard}. */
   public interface BorrowedSink {
     void accept(long post, int shard);
   }
@@ -193,7 +193,7 @@ public final class Engine {
     boolean again = batch.continuesTick() && lastPosition <= batch.tickEnd(0);
     if (!batch.positionsRise()
         || (first <= lastPosition && !again)
-        || batch.tickEnd(batch.tickCount() - 1) >= Results.ANY_POSITION) {
+        || batch.tickEnd(batch.tickCount() - 1) >= ResultSlots.ANY_POSITION) {
       throw new IllegalStateException(
           "an engine got positions %d to %d after %d, or got them out of order"
               .formatted(first, last, lastPosition));
@@ -338,7 +338,7 @@ public final class Engine {
     forEachSubscription(
         view -> {
           for (int i = 0; i < view.filled(); i++) {
-            if (view.shard(i) != Match.NO_SHARD) {
+            if (view.shard(i) != RankedMatch.NO_SHARD) {
               sink.accept(view.post(i), view.shard(i));
             }
           }
@@ -527,7 +527,7 @@ public final class Engine {
    * @return the {@link #referencedPositions}, which cost next to nothing on the way
    */
   public long[] write(WireWriter out) {
-    return new Snapshot(store, lastPosition, fates).write(out);
+    return new EngineSnapshot(store, lastPosition, fates).write(out);
   }
 
   /**
@@ -536,7 +536,7 @@ public final class Engine {
    * @throws MalformedException if it is none; memory taken until then is in proportion to the input
    */
   public static Engine read(WireReader in) {
-    Snapshot snapshot = Snapshot.read(in, Tuning.DEFAULT.scan());
+    EngineSnapshot snapshot = EngineSnapshot.read(in, Tuning.DEFAULT.scan());
     return new Engine(Tuning.DEFAULT, snapshot.store(), snapshot.lastPosition(), snapshot.fates());
   }
 

@@ -98,7 +98,7 @@ final class Filters {
     return new SubscribeFacts(
         Subscriptions.places(page, at) - Spares.k(page, at),
         Subscriptions.has(page, at, Subscriptions.EXISTING),
-        Results.rank(Spares.cap(page, at)),
+        ResultSlots.rank(Spares.cap(page, at)),
         length == 0 || page[from] == 0 ? fields : page[from],
         all,
         NONE,

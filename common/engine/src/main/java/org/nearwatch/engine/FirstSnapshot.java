@@ -9,9 +9,9 @@ import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
 /**
- * Turns a {@link Snapshot} of version 1 into the present layout. That version filed a phrase under
- * its longest word, and kept the subscription's keywords beside it, so their terms can be made
- * anew.
+ * Turns a {@link EngineSnapshot} of version 1 into the present layout. That version filed a phrase
+ * under its longest word, and kept the subscription's keywords beside it, so their terms can be
+ * made anew.
  */
 final class FirstSnapshot {
   private final IntSet known = new IntOpenHashSet();

@@ -23,7 +23,7 @@ final class Judge {
   /** A record with none of these takes whatever has its list's word. */
   private static final int SPECIAL = Subscriptions.SPELLED | Subscriptions.FILTERED;
 
-  final Changes changes = new Changes();
+  final WatchedChanges changes = new WatchedChanges();
   final Reaches reaches = new Reaches(this);
   Trail.@Nullable Recorder trail;
   long candidates;
@@ -120,7 +120,7 @@ final class Judge {
   }
 
   static long key(byte[] page, int at, double[] vectors, int index) {
-    return Results.key(
+    return ResultSlots.key(
         Sphere.rank(
             Subscriptions.part(page, at, 0) - vectors[3 * index],
             Subscriptions.part(page, at, 1) - vectors[3 * index + 1],

@@ -12,7 +12,7 @@ final class Queues {
 
   private static final ThreadLocal<Queues> OWN = ThreadLocal.withInitial(Queues::new);
 
-  final Words words = new Words();
+  final BatchWords words = new BatchWords();
   final Gates gates = new Gates();
   final Lookahead lookahead = new Lookahead();
 

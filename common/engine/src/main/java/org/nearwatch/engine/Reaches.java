@@ -119,7 +119,7 @@ final class Reaches {
         position,
         Subscriptions.reachKey(page, at),
         Subscriptions.reachPosition(page, at));
-    setReach(page, at, Math.min(key, Spares.cap(page, at)), Results.ANY_POSITION);
+    setReach(page, at, Math.min(key, Spares.cap(page, at)), ResultSlots.ANY_POSITION);
     settle(page, at, tickEnd);
     return true;
   }
@@ -170,7 +170,7 @@ final class Reaches {
   private void show(byte[] page, int at, int nearer, long stamp) {
     Spares.show(page, at, nearer, stamp);
     int shard = Spares.shard(page, at, nearer);
-    if (shard != Match.NO_SHARD && stamp != Subscriptions.post(page, at, nearer)) {
+    if (shard != RankedMatch.NO_SHARD && stamp != Subscriptions.post(page, at, nearer)) {
       borrowed.add(Subscriptions.post(page, at, nearer));
       borrowed.add(shard);
     }

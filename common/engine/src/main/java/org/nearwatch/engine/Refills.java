@@ -30,7 +30,7 @@ record Refills(Store store, Judge judge, Summaries summaries) {
       }
       byte[] page = store.subscriptions.arena.page(record);
       int at = Arena.at(record);
-      if (judge.reaches.widen(page, at, position, Results.boundKey(entry.rank()))) {
+      if (judge.reaches.widen(page, at, position, ResultSlots.boundKey(entry.rank()))) {
         store.resizeBalls(record, summaries);
       }
       summaries.noteWidened(store, page, at);
@@ -56,9 +56,10 @@ record Refills(Store store, Judge judge, Summaries summaries) {
         }
       }
       store.sieve.holdings.tookAll(record);
-      long key = Results.boundKey(entry.bound().rank());
-      long past = Math.min(entry.bound().position() + 1, Results.ANY_POSITION);
-      judge.reaches.close(page, at, key, key == Results.EVERYWHERE ? Results.ANY_POSITION : past);
+      long key = ResultSlots.boundKey(entry.bound().rank());
+      long past = Math.min(entry.bound().position() + 1, ResultSlots.ANY_POSITION);
+      judge.reaches.close(
+          page, at, key, key == ResultSlots.EVERYWHERE ? ResultSlots.ANY_POSITION : past);
     }
   }
 

@@ -10,13 +10,13 @@ import org.nearwatch.core.record.Records;
  * <p>One subscription that {@link Picky#isRare} makes its terms' boxes wide, so a group is sent the
  * common words of nearly every long post. A word goes to the main index only if the post lies in
  * its term's {@link Vicinities vicinity}, and to the rare ones only if the post has one of the
- * {@link Values} that go with that term. That of a remove must be among the {@link Holdings} too.
+ * {@link Values} that go with that term. That of a remove must be among the {@link EntryTerms} too.
  */
 final class Sieve {
   /** With one more for each ball that it reads, surveys take about a twentieth of the time. */
   private static final int PROBES_A_SURVEY = 32;
 
-  final Holdings holdings;
+  final EntryTerms holdings;
   private final Subscriptions subscriptions;
   private final Vicinities vicinities;
   private final Values values;
@@ -24,7 +24,7 @@ final class Sieve {
 
   Sieve(Subscriptions subscriptions, TermIndex index) {
     this.subscriptions = subscriptions;
-    holdings = new Holdings(subscriptions);
+    holdings = new EntryTerms(subscriptions);
     vicinities = new Vicinities(index);
     values = new Values(subscriptions);
   }

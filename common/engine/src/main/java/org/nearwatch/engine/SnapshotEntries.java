@@ -4,7 +4,7 @@ import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.WireWriter;
 
 /**
- * {@link Results} as a {@link Snapshot} has them, the worst first.
+ * {@link ResultSlots} as a {@link EngineSnapshot} has them, the worst first.
  *
  * <pre>entry: | long = key (59 bits), high 5 bits of the position | low 48 bits of it |</pre>
  */
@@ -24,12 +24,12 @@ final class SnapshotEntries {
     int to = out.reserve(filled * BYTES);
     byte[] data = out.array();
     for (int entry = k - filled; entry < k; entry++, to += BYTES) {
-      int mark = Results.mark(page, results, entry);
-      long position = Results.position(page, results, k, mark);
-      long key = Results.key(page, results, k, mark);
+      int mark = ResultSlots.mark(page, results, entry);
+      long position = ResultSlots.position(page, results, k, mark);
+      long key = ResultSlots.key(page, results, k, mark);
       Bytes.setLong(data, to + BYTES - Long.BYTES, position << (Long.SIZE - LOW_BITS));
       Bytes.setLong(data, to, key << HIGH_BITS | position >>> LOW_BITS);
-      if (Subscriptions.shard(page, at, k - 1 - entry) == Match.NO_SHARD) {
+      if (Subscriptions.shard(page, at, k - 1 - entry) == RankedMatch.NO_SHARD) {
         positions[positionsAt++] = position;
       }
     }
@@ -40,7 +40,7 @@ final class SnapshotEntries {
   static void read(byte[] data, int from, int filled, byte[] page, int at) {
     int k = Subscriptions.places(page, at);
     for (int entry = k - filled; entry < k; entry++, from += BYTES) {
-      Results.set(
+      ResultSlots.set(
           page, at + Subscriptions.RESULTS, k, entry, key(data, from), position(data, from));
     }
     Subscriptions.setFilled(page, at, filled);
@@ -48,7 +48,7 @@ final class SnapshotEntries {
 
   /** Whether the entries are in order, with possible ranks and positions in (after, last]. */
   static boolean areSound(byte[] data, int from, int filled, long after, long last) {
-    long worseKey = Results.key(Results.PAST_ANTIPODE);
+    long worseKey = ResultSlots.key(ResultSlots.PAST_ANTIPODE);
     long worsePosition = Long.MAX_VALUE;
     for (int entry = from; entry < from + filled * BYTES; entry += BYTES) {
       long key = key(data, entry);

@@ -1,6 +1,6 @@
 package org.nearwatch.engine;
 
-import static org.nearwatch.engine.Snapshot.require;
+import static org.nearwatch.engine.EngineSnapshot.require;
 
 import java.util.Arrays;
 import java.util.List;
@@ -10,8 +10,8 @@ import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
 /**
- * What a {@link Snapshot} has of a subscription beyond its k, words and entries. Without spares,
- * filters, an owner or a cap that is one byte. Numbers with no size are varints.
+ * What a {@link EngineSnapshot} has of a subscription beyond its k, words and entries. Without
+ * spares, filters, an owner or a cap that is one byte. Numbers with no size are varints.
  *
  * <pre>
  * before the entries:  parts:1  [filters]  [which condition is rare]  [owner]  [spares:1  cap:8]
@@ -26,7 +26,7 @@ import org.nearwatch.core.wire.WireWriter;
 record SnapshotExtras(int parts, byte[] filters, byte[] owner, int spares, long cap, long gate) {
   /** Those of a version before 4. */
   static final SnapshotExtras NONE =
-      new SnapshotExtras(0, Filters.NONE, Filters.NONE, 0, Results.EVERYWHERE, Gates.NONE);
+      new SnapshotExtras(0, Filters.NONE, Filters.NONE, 0, ResultSlots.EVERYWHERE, Gates.NONE);
 
   private static final int FILTERS = 1;
   private static final int SPARES = 2;
@@ -67,7 +67,7 @@ record SnapshotExtras(int parts, byte[] filters, byte[] owner, int spares, long 
 
   private static boolean hasReach(byte[] page, int at) {
     return Subscriptions.filled(page, at) < Subscriptions.places(page, at)
-        && !Results.isBoundless(Subscriptions.worstMark(page, at));
+        && !ResultSlots.isBoundless(Subscriptions.worstMark(page, at));
   }
 
   static void writeTail(byte[] page, int at, WireWriter out) {
@@ -109,7 +109,7 @@ record SnapshotExtras(int parts, byte[] filters, byte[] owner, int spares, long 
     }
     byte[] owner = (parts & OWNER) == 0 ? Filters.NONE : readSection(in);
     int spares = (parts & SPARES) == 0 ? 0 : in.u8();
-    long cap = (parts & SPARES) == 0 ? Results.EVERYWHERE : readKey(in, position);
+    long cap = (parts & SPARES) == 0 ? ResultSlots.EVERYWHERE : readKey(in, position);
     require(
         parts < 2 * RARE
             && k + spares <= SubscribeFacts.MAX_PLACES
@@ -138,9 +138,9 @@ record SnapshotExtras(int parts, byte[] filters, byte[] owner, int spares, long 
     }
     if ((parts & REACH) != 0) {
       long key = readKey(in, position);
-      long past = readPosition(in, Results.ANY_POSITION, position);
+      long past = readPosition(in, ResultSlots.ANY_POSITION, position);
       require(
-          Subscriptions.nearer(page, at, key, past) == filled && key != Results.EVERYWHERE,
+          Subscriptions.nearer(page, at, key, past) == filled && key != ResultSlots.EVERYWHERE,
           position,
           "an entry past its reach");
       Subscriptions.cut(page, at, filled, key, past);
@@ -162,7 +162,11 @@ record SnapshotExtras(int parts, byte[] filters, byte[] owner, int spares, long 
     long widen = readPosition(in, lastPosition, position);
     if (widen != 0) {
       Spares.setWiden(
-          page, at, widen, readKey(in, position), readPosition(in, Results.ANY_POSITION, position));
+          page,
+          at,
+          widen,
+          readKey(in, position),
+          readPosition(in, ResultSlots.ANY_POSITION, position));
     }
     for (int i = 0; i < filled; i++) {
       Spares.setShard(page, at, i, in.u8() - 1);
@@ -183,7 +187,8 @@ record SnapshotExtras(int parts, byte[] filters, byte[] owner, int spares, long 
   private static long readKey(WireReader in, long subscription) {
     long key = in.i64();
     require(
-        key == Results.EVERYWHERE || (key >= 0 && key < Results.key(Results.PAST_ANTIPODE)),
+        key == ResultSlots.EVERYWHERE
+            || (key >= 0 && key < ResultSlots.key(ResultSlots.PAST_ANTIPODE)),
         subscription,
         "a bound that is no rank");
     return key;

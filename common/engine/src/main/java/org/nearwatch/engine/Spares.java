@@ -8,7 +8,7 @@ import org.nearwatch.core.wire.Bytes;
  *
  * <pre>
  *  0 k    1 shown    2 lost at    10 cap    18 widen    26 sure: key, position
- * 42 for each slot of the {@link Results}, a byte: 1 + its {@link Match#shard}
+ * 42 for each slot of the {@link ResultSlots}, a byte: 1 + its {@link RankedMatch#shard}
  *    for each of the k places of the result, nearest first: a stamp
  * </pre>
  *
@@ -17,7 +17,7 @@ import org.nearwatch.core.wire.Bytes;
  */
 final class Spares {
   /** In a stamp: the match entered when a fill made it sure. */
-  static final long WAITED = Results.POSITION_LIMIT;
+  static final long WAITED = ResultSlots.POSITION_LIMIT;
 
   /** Up to the stamps of the first eight matches or so. */
   static final int USUAL_BYTES = 128;
@@ -118,10 +118,10 @@ final class Spares {
   }
 
   private static boolean isCap(byte[] page, int at, long key, long position) {
-    return key == cap(page, at) && position == Results.ANY_POSITION;
+    return key == cap(page, at) && position == ResultSlots.ANY_POSITION;
   }
 
-  /** The shard of the entry that has so many nearer ones, or {@link Match#NO_SHARD}. */
+  /** The shard of the entry that has so many nearer ones, or {@link RankedMatch#NO_SHARD}. */
   static int shard(byte[] page, int at, int nearer) {
     return Byte.toUnsignedInt(page[shardAt(page, at, nearer)]) - 1;
   }
@@ -131,7 +131,7 @@ final class Spares {
   }
 
   private static int shardAt(byte[] page, int at, int nearer) {
-    int slot = Results.slotOf(Subscriptions.mark(page, at, nearer));
+    int slot = ResultSlots.slotOf(Subscriptions.mark(page, at, nearer));
     return Subscriptions.termsEnd(page, at) + SHARDS + slot;
   }
 

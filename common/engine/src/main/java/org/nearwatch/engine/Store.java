@@ -126,10 +126,10 @@ final class Store {
     int k = Records.k(data, at);
     if (!Records.hasFacts(data, at)) {
       return new Subscriptions.Shape(
-          key, k, 0, false, Results.EVERYWHERE, Filters.NONE, Filters.NONE);
+          key, k, 0, false, ResultSlots.EVERYWHERE, Filters.NONE, Filters.NONE);
     }
     SubscribeFacts facts = SubscribeFacts.of(data, at);
-    long cap = Results.boundKey(facts.cap());
+    long cap = ResultSlots.boundKey(facts.cap());
     return new Subscriptions.Shape(
         key, k, facts.spares(), facts.existing(), cap, Filters.of(facts, fields), facts.owner());
   }

@@ -62,26 +62,26 @@ public final class SubscriptionView {
   }
 
   /** A copy of the result, with all that is known of it. */
-  public Result result() {
-    return new Result(
+  public DatedResult result() {
+    return new DatedResult(
         IntStream.range(0, filled()).mapToObj(this::match).toList(), lostAt(), isShort());
   }
 
   /** The match that has so many nearer ones, which are fewer than {@link #filled}. */
-  public Match match(int nearer) {
-    return Match.of(page, at, nearer, Subscriptions.stamp(page, at, nearer));
+  public RankedMatch match(int nearer) {
+    return RankedMatch.of(page, at, nearer, Subscriptions.stamp(page, at, nearer));
   }
 
   long post(int nearer) {
     return Subscriptions.post(page, at, nearer);
   }
 
-  /** That match's {@link Match#entered}. */
+  /** That match's {@link RankedMatch#entered}. */
   public long entered(int nearer) {
     return Subscriptions.stamp(page, at, nearer) & ~Spares.WAITED;
   }
 
-  /** That match's {@link Match#shard}. */
+  /** That match's {@link RankedMatch#shard}. */
   public int shard(int nearer) {
     return Subscriptions.shard(page, at, nearer);
   }
@@ -113,7 +113,7 @@ public final class SubscriptionView {
 
   /** The rank of its reach, past which it takes no post. It may be infinite. */
   public double bound() {
-    return Results.rank(Subscriptions.reachKey(page, at));
+    return ResultSlots.rank(Subscriptions.reachKey(page, at));
   }
 
   /** The number of distinct terms among its keywords. */

@@ -15,7 +15,7 @@ import org.nearwatch.core.wire.Bytes;
  * <pre>
  *  0 x, y, z: doubles    24 position    32 places    33 filled    34 flags    35 term count
  * 36 latitude, longitude: ints
- * 44 the {@link Results}, with k places and one for each spare
+ * 44 the {@link ResultSlots}, with k places and one for each spare
  *    anchor: int    lane: u16    terms: ints
  *    the {@link Spares}                                                only if SPARED
  *    what is {@link Picky}, and the {@link Filters}                    only if FILTERED
@@ -65,7 +65,7 @@ final class Subscriptions {
   private static final int LAT = 36;
   private static final int LON = 40;
   static final int RESULTS = 44;
-  static final int HEAD_BYTES = RESULTS + Results.MARK_BYTES;
+  static final int HEAD_BYTES = RESULTS + ResultSlots.MARK_BYTES;
 
   /** The head and the marks of a list of the usual length. */
   static final int MARKED_BYTES = 128;
@@ -74,7 +74,7 @@ final class Subscriptions {
    * All that it takes to place a post, and one line more, which often has the slot that it goes to.
    * That line gains 1 to 2%, whereas warming the whole record loses 4%.
    */
-  static final int PLACING_BYTES = RESULTS + Records.MAX_K * Results.MARK_BYTES + 64;
+  static final int PLACING_BYTES = RESULTS + Records.MAX_K * ResultSlots.MARK_BYTES + 64;
 
   // From the end of the results.
   private static final int ANCHOR = 0;
@@ -128,7 +128,7 @@ final class Subscriptions {
             | (shape.owner.length > 0 ? OWNED : 0)
             | (shape.existing ? EXISTING : 0);
     int bytes =
-        (RESULTS + places * Results.ENTRY_BYTES + TERMS + 4 * termCount)
+        (RESULTS + places * ResultSlots.ENTRY_BYTES + TERMS + 4 * termCount)
             + (shape.spares > 0 ? Spares.bytes(shape.k, places) : 0)
             + (shape.filters.length > 0 ? Picky.BYTES : 0)
             + sectionBytes(shape.filters.length)
@@ -145,14 +145,14 @@ final class Subscriptions {
     page[at + FILLED] = 0;
     page[at + FLAGS] = (byte) flags;
     page[at + TERM_COUNT] = (byte) termCount;
-    Results.clear(page, at + RESULTS, places);
+    ResultSlots.clear(page, at + RESULTS, places);
     int tail = resultsEnd(page, at);
     Bytes.setInt(page, at + LAT, key.latE7());
     Bytes.setInt(page, at + LON, key.lonE7());
     Bytes.setInt(page, tail + ANCHOR, key.anchor());
     Bytes.setU16(page, tail + LANE, key.lane());
-    if (shape.cap != Results.EVERYWHERE) {
-      cut(page, at, 0, shape.cap, Results.ANY_POSITION);
+    if (shape.cap != ResultSlots.EVERYWHERE) {
+      cut(page, at, 0, shape.cap, ResultSlots.ANY_POSITION);
     }
     if (shape.spares > 0) {
       Spares.format(page, at, shape.k, shape.cap);
@@ -326,7 +326,7 @@ final class Subscriptions {
   }
 
   static int shard(byte[] page, int at, int nearer) {
-    return has(page, at, SPARED) ? Spares.shard(page, at, nearer) : Match.NO_SHARD;
+    return has(page, at, SPARED) ? Spares.shard(page, at, nearer) : RankedMatch.NO_SHARD;
   }
 
   static int filled(byte[] page, int at) {
@@ -348,50 +348,51 @@ final class Subscriptions {
   /** With {@link #reachPosition}, the least entry that lies past the reach. */
   static long reachKey(byte[] page, int at) {
     int mark = worstMark(page, at);
-    return Results.isBoundless(mark)
-        ? Results.EVERYWHERE
-        : Results.key(page, at + RESULTS, places(page, at), mark);
+    return ResultSlots.isBoundless(mark)
+        ? ResultSlots.EVERYWHERE
+        : ResultSlots.key(page, at + RESULTS, places(page, at), mark);
   }
 
   static long reachPosition(byte[] page, int at) {
     int mark = worstMark(page, at);
     int places = places(page, at);
-    return Results.isBoundless(mark)
-        ? Results.ANY_POSITION
-        : Results.position(page, at + RESULTS, places, mark) + (filled(page, at) == places ? 1 : 0);
+    return ResultSlots.isBoundless(mark)
+        ? ResultSlots.ANY_POSITION
+        : ResultSlots.position(page, at + RESULTS, places, mark)
+            + (filled(page, at) == places ? 1 : 0);
   }
 
   /** The rank of the reach or a hair more, from the head alone. */
   static double roughBound(byte[] page, int at) {
-    return Results.boundOf(worstMark(page, at));
+    return ResultSlots.boundOf(worstMark(page, at));
   }
 
   /** The code of a ball round its circle. */
   static int code(byte[] page, int at) {
-    return Results.codeOf(worstMark(page, at));
+    return ResultSlots.codeOf(worstMark(page, at));
   }
 
   static int worstMark(byte[] page, int at) {
-    return Results.mark(page, at + RESULTS, 0);
+    return ResultSlots.mark(page, at + RESULTS, 0);
   }
 
   /** The mark of the entry that has so many nearer ones. */
   static int mark(byte[] page, int at, int nearer) {
-    return Results.mark(page, at + RESULTS, places(page, at) - 1 - nearer);
+    return ResultSlots.mark(page, at + RESULTS, places(page, at) - 1 - nearer);
   }
 
   /** The position of that entry's post. */
   static long post(byte[] page, int at, int nearer) {
-    return Results.position(page, at + RESULTS, places(page, at), mark(page, at, nearer));
+    return ResultSlots.position(page, at + RESULTS, places(page, at), mark(page, at, nearer));
   }
 
   static long keyOf(byte[] page, int at, int nearer) {
-    return Results.key(page, at + RESULTS, places(page, at), mark(page, at, nearer));
+    return ResultSlots.key(page, at + RESULTS, places(page, at), mark(page, at, nearer));
   }
 
   /** Positive if a post is within the reach and would not be last in a full list, where it is 0. */
   static int compareWorst(byte[] page, int at, long key, long position) {
-    return Results.compare(
+    return ResultSlots.compare(
         page, at + RESULTS, places(page, at), worstMark(page, at), key, position);
   }
 
@@ -401,16 +402,19 @@ final class Subscriptions {
     int filled = filled(page, at);
     int nearer = 0;
     while (nearer < filled
-        && Results.compare(page, at + RESULTS, places, mark(page, at, nearer), key, position) < 0) {
+        && ResultSlots.compare(page, at + RESULTS, places, mark(page, at, nearer), key, position)
+            < 0) {
       nearer++;
     }
     return nearer;
   }
 
-  /** Inserts a post that beats the worst entry, and returns what {@link Results#insert} does. */
+  /**
+   * Inserts a post that beats the worst entry, and returns what {@link ResultSlots#insert} does.
+   */
   static int insert(byte[] page, int at, long key, long position) {
     int places = places(page, at);
-    int nearer = Results.insert(page, at + RESULTS, places, key, position);
+    int nearer = ResultSlots.insert(page, at + RESULTS, places, key, position);
     if (nearer >= 0) {
       setFilled(page, at, Math.min(places, filled(page, at) + 1));
     }
@@ -421,7 +425,7 @@ final class Subscriptions {
   static boolean mayLose(byte[] page, int at, long key, long post) {
     return has(page, at, SPARED)
         && post > after(page, at)
-        && Results.mayHave(page, at + RESULTS, places(page, at), key);
+        && ResultSlots.mayHave(page, at + RESULTS, places(page, at), key);
   }
 
   /** Vacates an entry, and keeps the reach. */
@@ -429,8 +433,8 @@ final class Subscriptions {
     long key = reachKey(page, at);
     long position = reachPosition(page, at);
     int places = places(page, at);
-    Results.demote(page, at + RESULTS, places - 1 - nearer);
-    Results.set(page, at + RESULTS, places, 0, key, position);
+    ResultSlots.demote(page, at + RESULTS, places - 1 - nearer);
+    ResultSlots.set(page, at + RESULTS, places, 0, key, position);
     setFilled(page, at, filled(page, at) - 1);
   }
 
@@ -438,13 +442,13 @@ final class Subscriptions {
   static void cut(byte[] page, int at, int kept, long key, long position) {
     int places = places(page, at);
     for (int entry = 0; entry < places - kept; entry++) {
-      Results.set(page, at + RESULTS, places, entry, key, position);
+      ResultSlots.set(page, at + RESULTS, places, entry, key, position);
     }
     setFilled(page, at, kept);
   }
 
   static int resultsEnd(byte[] page, int at) {
-    return at + RESULTS + places(page, at) * Results.ENTRY_BYTES;
+    return at + RESULTS + places(page, at) * ResultSlots.ENTRY_BYTES;
   }
 
   /** Copies the positions of the result's posts, nearest first, and returns how many there are. */
@@ -461,7 +465,7 @@ final class Subscriptions {
     int end = from;
     out[end++] = position(page, at);
     for (int i = 0; i < filled(page, at); i++) {
-      if (shard(page, at, i) == Match.NO_SHARD) {
+      if (shard(page, at, i) == RankedMatch.NO_SHARD) {
         out[end++] = post(page, at, i);
       }
     }

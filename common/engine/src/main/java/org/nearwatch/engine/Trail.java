@@ -18,7 +18,7 @@ import org.nearwatch.core.record.Terms;
  *     An unsubscribe has one for each older post, and one with 0.
  * @param departed those that unsubscribed
  * @param pasts for the subscriptions with spares, whose entries all have 0: what {@link
- *     Result#asOf} needs. Any subscription may have a {@link Departure}
+ *     DatedResult#asOf} needs. Any subscription may have a {@link Departure}
  */
 public record Trail(long[] entries, List<SubscriptionKey> departed, List<Past> pasts) {
   /** Something that held when the trail began, until the tick that ends at {@link #until}. */
@@ -32,9 +32,9 @@ public record Trail(long[] entries, List<SubscriptionKey> departed, List<Past> p
   }
 
   /** A match was in the result. */
-  public record Stay(long subscription, long until, Match match) implements Past {}
+  public record Stay(long subscription, long until, RankedMatch match) implements Past {}
 
-  /** The result had this {@link Result#lostAt}, and was short or not. */
+  /** The result had this {@link DatedResult#lostAt}, and was short or not. */
   public record Standing(long subscription, long until, long lostAt, boolean isShort)
       implements Past {}
 
@@ -96,12 +96,12 @@ public record Trail(long[] entries, List<SubscriptionKey> departed, List<Past> p
     /** Notes that an entry with this {@link Spares} stamp leaves the result. */
     void leaves(byte[] page, int at, int entry, long stamp, long tickEnd) {
       if ((stamp & ~Spares.WAITED) <= start && takeRoom(Past.BYTES)) {
-        Match match = Match.of(page, at, entry, stamp);
+        RankedMatch match = RankedMatch.of(page, at, entry, stamp);
         pasts.add(new Stay(Subscriptions.position(page, at), tickEnd, match));
       }
     }
 
-    /** Notes that its {@link Result#lostAt} is about to change. */
+    /** Notes that its {@link DatedResult#lostAt} is about to change. */
     void loses(byte[] page, int at, long tickEnd) {
       long lostAt = Spares.lostAt(page, at);
       if (lostAt <= start && takeRoom(Past.BYTES)) {

@@ -42,7 +42,7 @@ public record Want(
   static Want of(Store store, byte[] page, int at) {
     long position = Subscriptions.position(page, at);
     long widen = Spares.widen(page, at);
-    double reach = Results.rank(Subscriptions.reachKey(page, at));
+    double reach = ResultSlots.rank(Subscriptions.reachKey(page, at));
     return new Want(
         position,
         widen,
@@ -58,7 +58,7 @@ public record Want(
   /** Twice as far, but all the way for one that waits, so that a single fill ends that. */
   private static double widened(byte[] page, int at, double reach) {
     double rank = Math.max(LEAST_RANK, 4 * reach);
-    double cap = Results.rank(Spares.cap(page, at));
+    double cap = ResultSlots.rank(Spares.cap(page, at));
     return rank >= 4 || Subscriptions.has(page, at, Subscriptions.SHORT)
         ? cap
         : Math.min(rank, cap);

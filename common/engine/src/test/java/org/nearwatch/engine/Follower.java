@@ -9,7 +9,7 @@ import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.testkit.Market;
-import org.nearwatch.testkit.Search;
+import org.nearwatch.testkit.MarketSearch;
 
 /** An engine that follows a {@link Market}. */
 final class Follower {
@@ -48,19 +48,19 @@ final class Follower {
     engine = Engine.merge(halves.matching(), halves.rest());
   }
 
-  SubscriptionView view(Search search) {
+  SubscriptionView view(MarketSearch search) {
     return Objects.requireNonNull(engine.view(search.key.position()));
   }
 
-  List<Long> posts(Search search) {
+  List<Long> posts(MarketSearch search) {
     return BruteForce.resultOf(engine, search.key.position());
   }
 
   /** Asserts that each result is the truth, or is short and begins it. */
   void check() {
-    List<Search> live = market.searchesAt(position);
+    List<MarketSearch> live = market.searchesAt(position);
     assertThat(engine.size()).isEqualTo(live.size());
-    for (Search search : live) {
+    for (MarketSearch search : live) {
       List<Long> truth = search.resultAt(position);
       List<Long> posts = posts(search);
       if (view(search).isShort()) {

@@ -71,7 +71,7 @@ class PickyTest {
     int checked = 0;
     for (Search search : searches) {
       SubscriptionView view = Objects.requireNonNull(engine.view(search.position));
-      List<Long> result = view.result().matches().stream().map(Match::post).toList();
+      List<Long> result = view.result().matches().stream().map(RankedMatch::post).toList();
       checked += view.isShort() ? 0 : 1;
       assertThat(result)
           .isEqualTo(

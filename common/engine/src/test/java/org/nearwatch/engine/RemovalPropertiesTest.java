@@ -19,7 +19,7 @@ import net.jqwik.api.Property;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.testkit.Market;
-import org.nearwatch.testkit.Search;
+import org.nearwatch.testkit.MarketSearch;
 import org.nearwatch.testkit.Trade;
 
 class RemovalPropertiesTest {
@@ -51,13 +51,14 @@ class RemovalPropertiesTest {
       @ForAll(supplier = World.Awkward.class) World world) {
     Run run = new Run(world, /* store= */ true);
     Follower plain = checkCopies(run);
-    List<Result> results =
+    List<DatedResult> results =
         run.market.searchesAt(plain.position).stream().map(s -> plain.view(s).result()).toList();
-    List<Match> matches = results.stream().flatMap(result -> result.matches().stream()).toList();
-    cover("a short result", results.stream().anyMatch(Result::isShort));
-    cover("a match from a fill", matches.stream().anyMatch(m -> m.shard() != Match.NO_SHARD));
+    List<RankedMatch> matches =
+        results.stream().flatMap(result -> result.matches().stream()).toList();
+    cover("a short result", results.stream().anyMatch(DatedResult::isShort));
+    cover("a match from a fill", matches.stream().anyMatch(m -> m.shard() != RankedMatch.NO_SHARD));
     cover("one moved up", matches.stream().anyMatch(m -> m.entered() > m.post() && !m.waited()));
-    cover("a tie", matches.stream().map(Match::rank).distinct().count() < matches.size());
+    cover("a tie", matches.stream().map(RankedMatch::rank).distinct().count() < matches.size());
   }
 
   private static Follower checkCopies(Run run) {
@@ -98,15 +99,15 @@ class RemovalPropertiesTest {
       @ForAll(supplier = World.Awkward.class) World world) {
     Run run = new Run(world, /* store= */ true);
     Follower copy = new Follower(run.market, Tuning.DEFAULT);
-    Map<Search, Result> before = new HashMap<>();
+    Map<MarketSearch, DatedResult> before = new HashMap<>();
     for (int tick = 0; tick < TICKS; tick++) {
       long start = run.trade.tick().startPosition();
       copy.step();
       Set<Long> heard = new HashSet<>();
       copy.engine.drainChanged(heard::add);
-      for (Search search : run.market.searchesAt(copy.position)) {
-        Result result = copy.view(search).result();
-        Result old = before.put(search, result);
+      for (MarketSearch search : run.market.searchesAt(copy.position)) {
+        DatedResult result = copy.view(search).result();
+        DatedResult old = before.put(search, result);
         copy.engine.setWatched(search.key.position(), true);
         if (old != null && !result.isShort()) {
           boolean changed = old.isShort() || !old.matches().equals(result.matches());
@@ -126,7 +127,7 @@ class RemovalPropertiesTest {
     Run run = new Run(world, /* store= */ true);
     Follower copy = new Follower(run.market, Tuning.DEFAULT);
     copy.engine.keepTrail(new Trail.Room(Long.MAX_VALUE));
-    Map<Long, Map<Long, Result>> seen = new LinkedHashMap<>();
+    Map<Long, Map<Long, DatedResult>> seen = new LinkedHashMap<>();
     Map<Long, List<Trail.Past>> pasts = new HashMap<>();
     for (int tick = 0; tick < TICKS; tick++) {
       run.trade.tick();
@@ -137,7 +138,7 @@ class RemovalPropertiesTest {
             .forEach(
                 past ->
                     pasts.computeIfAbsent(past.subscription(), _ -> new ArrayList<>()).add(past));
-        Map<Long, Result> results = new HashMap<>();
+        Map<Long, DatedResult> results = new HashMap<>();
         copy.engine.forEachSubscription(view -> results.put(view.position(), view.result()));
         seen.put(copy.position, results);
       }
@@ -147,7 +148,7 @@ class RemovalPropertiesTest {
             results.forEach(
                 (subscription, result) -> {
                   SubscriptionView view = copy.engine.view(subscription);
-                  Result now = view == null ? Result.ENDED : view.result();
+                  DatedResult now = view == null ? DatedResult.ENDED : view.result();
                   assertThat(now.asOf(position, pasts.getOrDefault(subscription, List.of())))
                       .isEqualTo(result);
                 }));
@@ -178,7 +179,7 @@ class RemovalPropertiesTest {
       assertThat(borrowed.entrySet().containsAll(needed.entrySet())).isTrue();
       borrowed.keySet().retainAll(needed.keySet());
       needed.forEach((post, shard) -> assertThat(shard).isEqualTo((int) (post % 255)));
-      for (Search search : run.market.searchesAt(copy.position)) {
+      for (MarketSearch search : run.market.searchesAt(copy.position)) {
         assertThat(copy.posts(search)).allMatch(p -> kept.contains(p) || needed.containsKey(p));
       }
     }
@@ -196,7 +197,7 @@ class RemovalPropertiesTest {
     if (run.random.nextBoolean()) {
       copy.move();
     }
-    Map<Long, Search> searches = new HashMap<>();
+    Map<Long, MarketSearch> searches = new HashMap<>();
     run.market.searches.forEach(search -> searches.put(search.key.position(), search));
     // From 100 m to the antipode is 17 doublings, and each takes a widen and a fill.
     for (int round = 0; round < 40; round++) {
@@ -211,8 +212,8 @@ class RemovalPropertiesTest {
     copy.engine.forEachSubscription(view -> assertThat(copy.engine.want(view.position())).isNull());
   }
 
-  private static void meet(Market market, Map<Long, Search> searches, Want want) {
-    Search search = Objects.requireNonNull(searches.get(want.subscription()));
+  private static void meet(Market market, Map<Long, MarketSearch> searches, Want want) {
+    MarketSearch search = Objects.requireNonNull(searches.get(want.subscription()));
     Records.check(want.subscribe(), 0, want.subscribe().length);
     assertThat(question(want.subscribe())).isEqualTo(question(search.record()));
     assertThat(want.after()).isEqualTo(search.wish.existing() ? 0 : want.subscription());

@@ -15,8 +15,8 @@ import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.Terms;
 import org.nearwatch.testkit.Market;
 import org.nearwatch.testkit.Market.Listing;
-import org.nearwatch.testkit.Search;
-import org.nearwatch.testkit.Search.Wish;
+import org.nearwatch.testkit.MarketSearch;
+import org.nearwatch.testkit.MarketSearch.Wish;
 
 /** Cases played by hand, on one meridian. Searches stand at 0, most with k = 1 and one spare. */
 class RemovalTest {
@@ -26,17 +26,19 @@ class RemovalTest {
   private final Market market = new Market(0, _ -> 1);
   private final Follower copy = new Follower(market, Tuning.DEFAULT);
 
-  private Search subscribe(int k, int spares) {
+  private MarketSearch subscribe(int k, int spares) {
     return market.subscribe(0, 0, Wish.plain(k, spares, "a"));
   }
 
-  private Search subscribe(boolean existing, double cap) {
+  private MarketSearch subscribe(boolean existing, double cap) {
     return market.subscribe(
-        0, 0, new Wish(1, 1, existing, cap, List.of("a"), List.of(), List.of(), Search.ANY_PRICE));
+        0,
+        0,
+        new Wish(1, 1, existing, cap, List.of("a"), List.of(), List.of(), MarketSearch.ANY_PRICE));
   }
 
   private Listing post(int degrees) {
-    return market.post(degrees * DEGREE, 0, "a", Search.ANY_PRICE);
+    return market.post(degrees * DEGREE, 0, "a", MarketSearch.ANY_PRICE);
   }
 
   private static double rank(int degrees) {
@@ -51,7 +53,7 @@ class RemovalTest {
     return copy.position;
   }
 
-  private Want want(Search search) {
+  private Want want(MarketSearch search) {
     return Objects.requireNonNull(copy.engine.want(search.key.position()));
   }
 
@@ -62,8 +64,8 @@ class RemovalTest {
   }
 
   /** A search whose match and spare, at 10 and 20, have both been removed. One at 30 is live. */
-  private Search emptied() {
-    Search search = subscribe(1, 1);
+  private MarketSearch emptied() {
+    MarketSearch search = subscribe(1, 1);
     List<Listing> held = List.of(post(10), post(20));
     post(30);
     step();
@@ -74,7 +76,7 @@ class RemovalTest {
 
   @Test
   void trapASpareThatMovesUpIsDatedByThatTickAndNotByItsPost() {
-    Search search = subscribe(2, 1);
+    MarketSearch search = subscribe(2, 1);
     Listing first = post(10);
     Listing second = post(20);
     Listing spare = post(30);
@@ -84,17 +86,18 @@ class RemovalTest {
     long end = step();
     assertThat(copy.view(search).result())
         .isEqualTo(
-            new Result(
+            new DatedResult(
                 List.of(
-                    new Match(second.position, rank(20), second.position, false, Match.NO_SHARD),
-                    new Match(spare.position, rank(30), end, false, Match.NO_SHARD)),
+                    new RankedMatch(
+                        second.position, rank(20), second.position, false, RankedMatch.NO_SHARD),
+                    new RankedMatch(spare.position, rank(30), end, false, RankedMatch.NO_SHARD)),
                 end,
                 false));
   }
 
   @Test
   void trapARemovalWithNoSuccessorStillDatesTheResult() {
-    Search search = subscribe(2, 1);
+    MarketSearch search = subscribe(2, 1);
     post(10);
     Listing last = post(20);
     step();
@@ -106,7 +109,7 @@ class RemovalTest {
 
   @Test
   void trapAStepIsAppliedOneTickAtATime() {
-    Search search = subscribe(1, 1);
+    MarketSearch search = subscribe(1, 1);
     post(10);
     post(20);
     Listing passing = post(5);
@@ -118,7 +121,7 @@ class RemovalTest {
 
   @Test
   void trapATicksRemovesGoBeforeItsPosts() {
-    Search search = subscribe(1, 1);
+    MarketSearch search = subscribe(1, 1);
     Listing near = post(10);
     post(20);
     step();
@@ -131,7 +134,7 @@ class RemovalTest {
   @Test
   void trapATicksFillsGoBeforeItsRemoves() {
     Listing old = post(10);
-    Search search = subscribe(/* existing= */ true, NO_CAP);
+    MarketSearch search = subscribe(/* existing= */ true, NO_CAP);
     step();
     market.fill(market.ask(search));
     market.remove(old);
@@ -141,22 +144,23 @@ class RemovalTest {
 
   @Test
   void trapAPostPastTheSurePartIsNotShownUntilTheFill() {
-    Search search = emptied();
+    MarketSearch search = emptied();
     long since = copy.position;
     assertThat(want(search).rank()).isInfinite();
     market.widen(search, NO_CAP);
     post(40);
     step();
-    assertThat(copy.view(search).result()).isEqualTo(new Result(List.of(), since, true));
+    assertThat(copy.view(search).result()).isEqualTo(new DatedResult(List.of(), since, true));
     market.fill(market.ask(search));
     long end = step();
     assertThat(copy.view(search).result())
-        .isEqualTo(new Result(List.of(new Match(4, rank(30), end, true, 4)), end, false));
+        .isEqualTo(
+            new DatedResult(List.of(new RankedMatch(4, rank(30), end, true, 4)), end, false));
   }
 
   @Test
   void trapAFillCountsOnlyForTheOpenWiden() {
-    Search search = subscribe(1, 1);
+    MarketSearch search = subscribe(1, 1);
     List<Listing> held = List.of(post(10), post(20));
     market.widen(search, rank(25));
     step();
@@ -174,7 +178,7 @@ class RemovalTest {
 
   @Test
   void trapAWidenIsIgnoredWhileOneIsOpen() {
-    Search search = emptied();
+    MarketSearch search = emptied();
     market.widen(search, NO_CAP);
     long widen = step();
     market.widen(search, NO_CAP);
@@ -185,7 +189,7 @@ class RemovalTest {
 
   @Test
   void trapAFullListStaysAtItsLastEntryAfterALateWiden() {
-    Search search = subscribe(1, 1);
+    MarketSearch search = subscribe(1, 1);
     Listing near = post(10);
     post(20);
     step();
@@ -197,7 +201,7 @@ class RemovalTest {
 
   @Test
   void trapAnOpenWidenSurvivesASnapshotASplitAndAMerge() {
-    Search search = emptied();
+    MarketSearch search = emptied();
     market.widen(search, NO_CAP);
     long widen = step();
     post(40);
@@ -218,7 +222,7 @@ class RemovalTest {
   @Test
   void trapARemoveIgnoresTheFiltersThatItsPostPassed() {
     Wish cheap = new Wish(1, 1, false, NO_CAP, List.of("a"), List.of(), List.of(), 5);
-    Search search = market.subscribe(0, 0, cheap);
+    MarketSearch search = market.subscribe(0, 0, cheap);
     Listing post = market.post(0, 0, "a", 5);
     step();
     market.remove(post);
@@ -228,7 +232,7 @@ class RemovalTest {
 
   @Test
   void theReachKeepsItsEdgeAndNoLaterPostThatTiesWithIt() {
-    Search search = subscribe(1, 1);
+    MarketSearch search = subscribe(1, 1);
     Listing first = post(10);
     Listing edge = post(10);
     step();
@@ -243,7 +247,7 @@ class RemovalTest {
 
   @Test
   void aListThatReachesItsCapWantsNothingAndNoWidenPassesIt() {
-    Search search = subscribe(/* existing= */ false, rank(15));
+    MarketSearch search = subscribe(/* existing= */ false, rank(15));
     Listing only = post(15);
     post(16);
     step();
@@ -259,11 +263,11 @@ class RemovalTest {
 
   @Test
   void aWidenIsWantedAtOneSpareAndGoesTwiceAsFarAndAtLeastAHundredMetres() {
-    Search search = subscribe(1, 3);
+    MarketSearch search = subscribe(1, 3);
     List<Listing> posts = IntStream.of(1, 1, 1, 1).mapToObj(this::post).toList();
-    Search onTheSpot = market.subscribe(5 * DEGREE, 0, Wish.plain(1, 1, "b"));
-    Listing there = market.post(5 * DEGREE, 0, "b", Search.ANY_PRICE);
-    market.post(5 * DEGREE, 0, "b", Search.ANY_PRICE);
+    MarketSearch onTheSpot = market.subscribe(5 * DEGREE, 0, Wish.plain(1, 1, "b"));
+    Listing there = market.post(5 * DEGREE, 0, "b", MarketSearch.ANY_PRICE);
+    market.post(5 * DEGREE, 0, "b", MarketSearch.ANY_PRICE);
     step();
     market.remove(posts.get(0));
     step();
@@ -294,7 +298,7 @@ class RemovalTest {
   @Test
   void aWidenForOneThatHasLeftFreesTheBoxesThatRoutersGaveItsTerms() {
     subscribe(1, 1);
-    Search gone = market.subscribe(0, 0, Wish.plain(1, 1, "b"));
+    MarketSearch gone = market.subscribe(0, 0, Wish.plain(1, 1, "b"));
     market.unsubscribe(gone);
     step();
     copy.engine.summarize((_, _) -> {});
@@ -307,10 +311,10 @@ class RemovalTest {
 
   @Test
   void aWordOfAllOrNoneMakesNobodyACandidateAndItsBoxNarrowsAndGoesLikeAnyOther() {
-    Search search =
+    MarketSearch search =
         market.subscribe(
             0, 0, new Wish(1, 0, false, NO_CAP, List.of("a"), List.of(), List.of("b"), -1));
-    market.post(0, 0, "b", Search.ANY_PRICE);
+    market.post(0, 0, "b", MarketSearch.ANY_PRICE);
     step();
     assertThat(copy.engine.candidates()).isZero();
     Map<Integer, Long> boxes = new HashMap<>();

@@ -229,7 +229,7 @@ class SieveTest {
   private void check(Engine engine) {
     for (Search search : searches.values()) {
       SubscriptionView view = Objects.requireNonNull(engine.view(search.position));
-      assertThat(view.result().matches().stream().map(Match::post).toList())
+      assertThat(view.result().matches().stream().map(RankedMatch::post).toList())
           .isEqualTo(
               matches(search).stream()
                   .limit(view.isShort() ? view.filled() : view.k())

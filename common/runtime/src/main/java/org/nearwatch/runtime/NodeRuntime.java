@@ -20,7 +20,7 @@ import org.nearwatch.core.io.Env;
 public final class NodeRuntime implements AutoCloseable {
   private final EventLoopAdapter loop;
   private final TcpNetwork network;
-  private final Membership membership = new Membership();
+  private final ClusterMembership membership = new ClusterMembership();
   private final FolderDisk disk;
   private final @Nullable LinkSecurity security;
 

@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
 /**
  * One end of a link. The dialler's first frame names the service and its version. The answer is a
  * string: empty to accept, or the reason for refusing. Each is followed by its sender's {@link
- * Membership.Badge}, and a log node that accepts adds its name. An empty frame only keeps the link
- * alive.
+ * ClusterMembership.Badge}, and a log node that accepts adds its name. An empty frame only keeps
+ * the link alive.
  */
 final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link {
   /** Several fit in the silence that closes a link, so one late pulse is harmless. */
@@ -46,11 +46,11 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
 
   private final EventLoopAdapter loop;
   private final Warnings warnings;
-  private final Membership membership;
+  private final ClusterMembership membership;
   private final FrameAssembler frames = new FrameAssembler();
   private final Map<Format, Function<Link, LinkHandler>> services;
   private final @Nullable Call wanted;
-  private Membership.@Nullable Badge shown;
+  private ClusterMembership.@Nullable Badge shown;
   private long peersCluster;
   private String answeredBy = "";
   private LinkHandler handler;
@@ -67,7 +67,7 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
   private TcpLink(
       EventLoopAdapter loop,
       Warnings warnings,
-      Membership membership,
+      ClusterMembership membership,
       Map<Format, Function<Link, LinkHandler>> services,
       @Nullable Call wanted,
       LinkHandler handler) {
@@ -82,7 +82,7 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
   static TcpLink dialled(
       EventLoopAdapter loop,
       Warnings warnings,
-      Membership membership,
+      ClusterMembership membership,
       Address address,
       Format service,
       LinkHandler handler) {
@@ -92,7 +92,7 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
   static TcpLink accepted(
       EventLoopAdapter loop,
       Warnings warnings,
-      Membership membership,
+      ClusterMembership membership,
       Map<Format, Function<Link, LinkHandler>> services) {
     return new TcpLink(loop, warnings, membership, services, null, DEAF);
   }
@@ -112,7 +112,7 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
    * named this very cluster. The next one is then judged afresh.
    */
   private boolean isStillTrusted() {
-    Membership.Badge own = membership.own();
+    ClusterMembership.Badge own = membership.own();
     if (own.cluster() != peersCluster && !own.equals(shown)) {
       fail();
     }
@@ -281,7 +281,7 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
       refuse(refusal(asked));
       return;
     }
-    Membership.Badge caller = Membership.Badge.read(greeting);
+    ClusterMembership.Badge caller = ClusterMembership.Badge.read(greeting);
     if (caller.isStrangerTo(membership.own())) {
       refuse(STRANGER);
       return;
@@ -315,7 +315,7 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
     if (!refusal.isEmpty()) {
       warn("it refused " + call.service() + ": " + Text.printable(refusal));
     }
-    Membership.Badge called = Membership.Badge.read(answer);
+    ClusterMembership.Badge called = ClusterMembership.Badge.read(answer);
     peersCluster = called.cluster();
     answeredBy = answer.remaining() > 0 ? answer.string() : "";
     // A log node that answers where a node of another role was called says nothing of our log.

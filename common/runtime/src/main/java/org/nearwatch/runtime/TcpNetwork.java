@@ -45,7 +45,7 @@ final class TcpNetwork implements Network {
   private final EventLoopAdapter loop;
   private final @Nullable LinkSecurity security;
   private final Map<Format, Function<Link, LinkHandler>> services = new HashMap<>();
-  private final Membership membership;
+  private final ClusterMembership membership;
   private final Warnings warnings;
   private final Calls calls = new Calls();
   private final Set<TcpLink> links = new HashSet<>();
@@ -54,7 +54,7 @@ final class TcpNetwork implements Network {
 
   private record Dialled(Address address, InetAddress found) {}
 
-  TcpNetwork(EventLoopAdapter loop, @Nullable LinkSecurity security, Membership membership) {
+  TcpNetwork(EventLoopAdapter loop, @Nullable LinkSecurity security, ClusterMembership membership) {
     this.membership = membership;
     this.loop = loop;
     this.security = security;

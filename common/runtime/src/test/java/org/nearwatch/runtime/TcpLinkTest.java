@@ -39,7 +39,7 @@ class TcpLinkTest {
     List<Throwable> fatal = new ArrayList<>();
     var node = new EventLoopAdapter(fatal::add);
     var loop = new EventLoopAdapter(channel.eventLoop(), node);
-    var membership = new Membership();
+    var membership = new ClusterMembership();
     channel
         .pipeline()
         .addLast(TcpLink.accepted(loop, new Warnings(loop), membership, Map.of(BURST, _ -> burst)));

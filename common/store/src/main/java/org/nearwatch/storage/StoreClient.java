@@ -81,13 +81,17 @@ public final class StoreClient {
    * costly to keep the others waiting gets no answer, and is for {@link #nearestAtAnyCost}.
    */
   public void nearest(
-      List<Question> questions, long leastPosition, Reply<List<Optional<List<Match>>>> reply) {
+      List<Question> questions,
+      long leastPosition,
+      Reply<List<Optional<List<StoredMatch>>>> reply) {
     search(questions, Pace.IN_TURN, leastPosition, answers -> answers, reply);
   }
 
   /** The same, ahead of those. */
   public void nearestPromptly(
-      List<Question> questions, long leastPosition, Reply<List<Optional<List<Match>>>> reply) {
+      List<Question> questions,
+      long leastPosition,
+      Reply<List<Optional<List<StoredMatch>>>> reply) {
     search(questions, Pace.PROMPT, leastPosition, answers -> answers, reply);
   }
 
@@ -95,7 +99,8 @@ public final class StoreClient {
    * The same for one question, however long that takes. The matches may include posts that have
    * come or gone since the answer's position.
    */
-  public void nearestAtAnyCost(Question question, long leastPosition, Reply<List<Match>> reply) {
+  public void nearestAtAnyCost(
+      Question question, long leastPosition, Reply<List<StoredMatch>> reply) {
     search(
         List.of(question),
         Pace.AT_ANY_COST,
@@ -108,22 +113,22 @@ public final class StoreClient {
       List<Question> questions,
       Pace pace,
       long leastPosition,
-      Function<List<Optional<List<Match>>>, T> answer,
+      Function<List<Optional<List<StoredMatch>>>, T> answer,
       Reply<T> reply) {
-    List<Gathering> all =
+    List<ShardAnswers> all =
         questions.stream()
-            .map(each -> new Gathering(each, pace == Pace.AT_ANY_COST ? 1 : asker.shards()))
+            .map(each -> new ShardAnswers(each, pace == Pace.AT_ANY_COST ? 1 : asker.shards()))
             .toList();
-    Supplier<T> whole = () -> answer.apply(all.stream().map(Gathering::nearest).toList());
-    Reply<List<Gathering>> shares =
+    Supplier<T> whole = () -> answer.apply(all.stream().map(ShardAnswers::nearest).toList());
+    Reply<List<ShardAnswers>> shares =
         new Reply<>() {
           @Override
-          public void onAnswer(List<Gathering> unsure, long position) {
+          public void onAnswer(List<ShardAnswers> unsure, long position) {
             if (unsure.isEmpty()) {
               reply.onAnswer(whole.get(), position);
               return;
             }
-            unsure.forEach(Gathering::askInFull);
+            unsure.forEach(ShardAnswers::askInFull);
             Parts<T> again = new Parts<>(whole, leastPosition, reply);
             again.position = position;
             gather(unsure, pace, again);
@@ -134,17 +139,18 @@ public final class StoreClient {
             reply.onUnavailable(shard);
           }
         };
-    Supplier<List<Gathering>> unsure = () -> all.stream().filter(Gathering::mayLackOne).toList();
+    Supplier<List<ShardAnswers>> unsure =
+        () -> all.stream().filter(ShardAnswers::mayLackOne).toList();
     gather(all, pace, new Parts<>(unsure, leastPosition, shares));
   }
 
-  private void gather(List<Gathering> all, Pace pace, Parts<?> parts) {
+  private void gather(List<ShardAnswers> all, Pace pace, Parts<?> parts) {
     boolean atAnyCost = pace == Pace.AT_ANY_COST;
     for (int from = 0; from < all.size(); from += StoreProtocol.MAX_ITEMS) {
-      List<Gathering> some =
+      List<ShardAnswers> some =
           all.subList(from, Math.min(all.size(), from + StoreProtocol.MAX_ITEMS));
       WireWriter ask = new WireWriter().u8(Call.NEAREST.ordinal());
-      ask.list(some.stream().map(Gathering::forEachShard).toList(), Question::write)
+      ask.list(some.stream().map(ShardAnswers::forEachShard).toList(), Question::write)
           .u8(pace.ordinal());
       for (int shard = 0; shard < asker.shards(); shard++) {
         int asked = shard;
@@ -157,12 +163,13 @@ public final class StoreClient {
     }
   }
 
-  private static Optional<List<Match>> readMatches(int shard, boolean atAnyCost, WireReader in) {
+  private static Optional<List<StoredMatch>> readMatches(
+      int shard, boolean atAnyCost, WireReader in) {
     boolean answered = in.bool();
     if (atAnyCost && !answered) {
       throw new MalformedException("a question was passed over for its cost");
     }
-    return Optional.of(in.list(_ -> Match.read(shard, in))).filter(_ -> answered);
+    return Optional.of(in.list(_ -> StoredMatch.read(shard, in))).filter(_ -> answered);
   }
 
   /**

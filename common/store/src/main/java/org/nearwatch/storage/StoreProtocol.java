@@ -50,7 +50,7 @@ public final class StoreProtocol {
     LOOK_UP,
     /**
      * A list of {@link Question}, and a {@link Pace}; for each, whether it was answered, and a list
-     * of {@link Match}.
+     * of {@link StoredMatch}.
      */
     NEAREST,
     /** A list of positions; a list of {@link Stored}. */

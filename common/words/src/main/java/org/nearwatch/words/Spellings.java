@@ -9,12 +9,12 @@ import org.nearwatch.core.record.Respelling;
  *
  * <p>A post keeps its words as typed, which the keywords stored by earlier versions need. After
  * them come any {@link OtherReadings}, and then its {@link Respelling}: the hyphens that may be
- * left out, and the {@link Slots} of the words that read otherwise.
+ * left out, and the {@link LetterSlots} of the words that read otherwise.
  */
 public final class Spellings {
   private final Buffer out = new Buffer();
   private final Buffer entries = new Buffer();
-  private final Slots slots = new Slots();
+  private final LetterSlots slots = new LetterSlots();
 
   /** How many words have been passed since the last entry. */
   private int step;
@@ -53,10 +53,10 @@ public final class Spellings {
     out.add(words, from, to);
     int joint = reading.firstJointFrom(from);
     int telltale = -1;
-    Slots.Link link = Slots.Link.NONE;
+    LetterSlots.Link link = LetterSlots.Link.NONE;
     for (int start = from, end; start < to; start = end + 1) {
       telltale = telltale < start ? PlainSpelling.nextTelltale(words, start, to) : telltale;
-      if (link == Slots.Link.NONE) {
+      if (link == LetterSlots.Link.NONE) {
         int next = Math.min(telltale, reading.jointOrEnd(joint));
         start = skipTo(words, start, Buffer.wordStart(words, start, next));
       }
@@ -72,17 +72,18 @@ public final class Spellings {
       if (!isPlain && slots.respell(reading, start, end, link, isTimes)) {
         addEntry(isModel ? Respelling.TWO_WORDS : Respelling.ONE_WORD);
         entries.add(slots.out.bytes, 0, slots.out.length);
-      } else if (link != Slots.Link.NONE) {
+      } else if (link != LetterSlots.Link.NONE) {
         addEntry(Respelling.JOINS);
       }
       step += isModel ? 2 : 1;
       if (reading.jointOrEnd(joint) != end) {
-        link = Slots.Link.NONE;
+        link = LetterSlots.Link.NONE;
         continue;
       }
       joint++;
-      boolean hasNumber = link == Slots.Link.HYPHENS_FROM_NUMBER || (!isPlain && slots.hadNumber);
-      link = hasNumber ? Slots.Link.HYPHENS_FROM_NUMBER : Slots.Link.HYPHEN;
+      boolean hasNumber =
+          link == LetterSlots.Link.HYPHENS_FROM_NUMBER || (!isPlain && slots.hadNumber);
+      link = hasNumber ? LetterSlots.Link.HYPHENS_FROM_NUMBER : LetterSlots.Link.HYPHEN;
     }
   }
 

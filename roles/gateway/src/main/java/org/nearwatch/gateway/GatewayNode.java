@@ -33,7 +33,7 @@ import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Tick;
-import org.nearwatch.delivery.Limits;
+import org.nearwatch.delivery.DeliveryLimits;
 import org.nearwatch.delivery.ReadOutcome;
 import org.nearwatch.delivery.client.DeliveryClient;
 import org.nearwatch.delivery.client.Trunks;
@@ -80,7 +80,7 @@ public final class GatewayNode implements Node {
   private final HistoryGuard history;
   private final LateWrites lateWrites;
   private final int seat;
-  private final Limits limits;
+  private final DeliveryLimits limits;
   private final AtomicInteger watches = new AtomicInteger();
   private final Trunks trunks;
   private final List<Streamer> streamers = new ArrayList<>();
@@ -118,7 +118,7 @@ public final class GatewayNode implements Node {
     this(env, cluster, self, limitsForHeap(Runtime.getRuntime().maxMemory()));
   }
 
-  public GatewayNode(Env env, ClusterSpec cluster, NodeSpec self, Limits limits) {
+  public GatewayNode(Env env, ClusterSpec cluster, NodeSpec self, DeliveryLimits limits) {
     this.loop = env.loop();
     this.self = self;
     int listed = cluster.withRole(Role.GATEWAY).indexOf(self);
@@ -433,8 +433,9 @@ public final class GatewayNode implements Node {
   }
 
   /** Together with the server's share, delivery's defaults take about half of a 2 GiB heap. */
-  private static Limits limitsForHeap(long heapBytes) {
-    return Limits.DEFAULT.dividedBy(Math.max(1, Math.round((float) (2L << 30) / heapBytes)));
+  private static DeliveryLimits limitsForHeap(long heapBytes) {
+    return DeliveryLimits.DEFAULT.dividedBy(
+        Math.max(1, Math.round((float) (2L << 30) / heapBytes)));
   }
 
   private long position() {

@@ -10,7 +10,7 @@ final class Absence {
   /** The first of them may have been under way when the read failed. */
   private static final int PROBES_BETWEEN_READS = 2;
 
-  private final Cover cover = new Cover();
+  private final QuorumCheck cover = new QuorumCheck();
   private boolean readFailed;
 
   /** The probes that have passed since a read failed; -1 if none has since the last bad probe. */

@@ -45,8 +45,8 @@ final class Commits {
 
   /** Ratis needs this object for its transport before it has a server to give. */
   void attach(RaftServer.Division division) {
-    Object state = Reach.get(division, "state");
-    Method wakeApplier = Reach.method(state.getClass(), "notifyStateMachineUpdater");
+    Object state = RatisInternals.get(division, "state");
+    Method wakeApplier = RatisInternals.method(state.getClass(), "notifyStateMachineUpdater");
     server = new Server(division, state, wakeApplier);
   }
 
@@ -124,7 +124,7 @@ final class Commits {
     try {
       ratis.wakeApplier().invoke(ratis.state());
     } catch (ReflectiveOperationException e) {
-      throw Reach.changed(e);
+      throw RatisInternals.changed(e);
     }
   }
 }

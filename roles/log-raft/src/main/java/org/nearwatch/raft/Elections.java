@@ -93,18 +93,19 @@ final class Elections implements PortGuard.Listener {
     info = division.getInfo();
     try {
       Class<?> server = division.getClass();
-      changeToCandidate = Reach.method(server, "changeToCandidate", boolean.class);
-      Object role = Reach.get(division, "role");
-      election = (AtomicReference<?>) Reach.get(role, "leaderElection");
+      changeToCandidate = RatisInternals.method(server, "changeToCandidate", boolean.class);
+      Object role = RatisInternals.get(division, "role");
+      election = (AtomicReference<?>) RatisInternals.get(role, "leaderElection");
       electionThread =
-          Reach.field(Class.forName(server.getPackageName() + ".LeaderElection"), "daemon");
-      leadership = (AtomicReference<?>) Reach.get(role, "leaderState");
+          RatisInternals.field(
+              Class.forName(server.getPackageName() + ".LeaderElection"), "daemon");
+      leadership = (AtomicReference<?>) RatisInternals.get(role, "leaderState");
       Class<?> leader = Class.forName(server.getPackageName() + ".LeaderStateImpl");
-      keepBusy = Reach.method(leader, "submitUpdateCommitEvent");
-      checkStaging = Reach.method(leader, "checkStaging");
-      checkLeadership = Reach.method(leader, "checkLeadership");
+      keepBusy = RatisInternals.method(leader, "submitUpdateCommitEvent");
+      checkStaging = RatisInternals.method(leader, "checkStaging");
+      checkLeadership = RatisInternals.method(leader, "checkLeadership");
     } catch (ReflectiveOperationException e) {
-      throw Reach.changed(e);
+      throw RatisInternals.changed(e);
     }
   }
 
@@ -280,7 +281,7 @@ final class Elections implements PortGuard.Listener {
       LOG.warn("Ratis failed in {}", method.getName(), e.getCause());
       return null;
     } catch (IllegalAccessException e) {
-      throw Reach.changed(e);
+      throw RatisInternals.changed(e);
     }
   }
 
@@ -289,7 +290,7 @@ final class Elections implements PortGuard.Listener {
     try {
       canvassing = current == null ? canvassing : (Thread) electionThread.get(current);
     } catch (IllegalAccessException e) {
-      throw Reach.changed(e);
+      throw RatisInternals.changed(e);
     }
   }
 

@@ -89,14 +89,15 @@ final class Newcomers {
   /** What Ratis does when a leader tells a peer that it has joined. */
   private static void wake(RaftServer.Division division) {
     synchronized (division) {
-      LifeCycle life = (LifeCycle) Reach.get(division, "lifeCycle");
+      LifeCycle life = (LifeCycle) RatisInternals.get(division, "lifeCycle");
       if (life.compareAndTransition(LifeCycle.State.STARTING, LifeCycle.State.RUNNING)) {
-        Object role = Reach.get(division, "role");
+        Object role = RatisInternals.get(division, "role");
         try {
-          Reach.method(role.getClass(), "startFollowerState", division.getClass(), Object.class)
+          RatisInternals.method(
+                  role.getClass(), "startFollowerState", division.getClass(), Object.class)
               .invoke(role, division, "asked for a vote");
         } catch (ReflectiveOperationException e) {
-          throw Reach.changed(e);
+          throw RatisInternals.changed(e);
         }
       }
     }

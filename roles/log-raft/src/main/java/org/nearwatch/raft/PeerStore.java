@@ -19,9 +19,9 @@ import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.wire.Text;
+import org.nearwatch.log.FeedRehearsal;
 import org.nearwatch.log.FeedSpan;
 import org.nearwatch.log.LogPoint;
-import org.nearwatch.log.Rehearsal;
 import org.nearwatch.log.Restoration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,7 +56,7 @@ final class PeerStore {
   private volatile ClusterId cluster = ClusterId.UNKNOWN;
   private volatile Descent descent = Descent.FIRST;
   private volatile List<String> without = List.of();
-  private volatile Holdings holdings = Holdings.NONE;
+  private volatile HeldWrites holdings = HeldWrites.NONE;
 
   PeerStore(String name, Disk disk, Path folder, List<Peer> founders) {
     this.name = name;
@@ -96,7 +96,7 @@ final class PeerStore {
   }
 
   /** What the last {@link #inspect} found. It never blocks. */
-  Holdings holdings() {
+  HeldWrites holdings() {
     return holdings;
   }
 
@@ -113,7 +113,7 @@ final class PeerStore {
     FeedSpan own = FeedSpan.checkpointed(disk);
     FeedSpan old = FeedSpan.givenUp(disk);
     LogPoint feed = own.applied();
-    holdings = new Holdings(own, old, LogPoint.NONE);
+    holdings = new HeldWrites(own, old, LogPoint.NONE);
     if (peer == null) {
       return Standing.EMPTY;
     }
@@ -136,7 +136,7 @@ final class PeerStore {
       appliedMembers = log.applied();
       // Entries that were released may have had writes, and only a checkpoint could tell.
       LogPoint lastWrite = log.lastWrite().max(released);
-      holdings = new Holdings(own, old, feed.isBefore(lastWrite) ? lastWrite : LogPoint.NONE);
+      holdings = new HeldWrites(own, old, feed.isBefore(lastWrite) ? lastWrite : LogPoint.NONE);
       if (!without.isEmpty() && configuration != null && isOwnRecovery(configuration, members)) {
         LogPoint kept = log.beforeConfiguration().max(released);
         descent = descent.then(new Descent.Recovery(kept, configuration.getTerm()));
@@ -216,7 +216,7 @@ final class PeerStore {
     return ratis.entriesAfter(end, released);
   }
 
-  /** The same for a {@link Rehearsal}, which takes only the entries that the replica would. */
+  /** The same for a {@link FeedRehearsal}, which takes only the entries that the replica would. */
   synchronized SortedMap<LogPoint, byte[]> dataAfter(LogPoint point) throws IOException {
     Packing.load(ratis.root());
     SortedMap<LogPoint, byte[]> data = new TreeMap<>();

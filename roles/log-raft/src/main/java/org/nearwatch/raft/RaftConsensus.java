@@ -81,7 +81,7 @@ final class RaftConsensus implements Consensus {
 
   private @Nullable Standing atGate;
 
-  private Holdings holdings = Holdings.NONE;
+  private HeldWrites holdings = HeldWrites.NONE;
 
   /** Why it waits at the gate for an operator. */
   private @Nullable String held;
@@ -498,7 +498,7 @@ final class RaftConsensus implements Consensus {
 
   private boolean othersGoOn() {
     List<Answer> answers = members.recentAnswers(_ -> true);
-    return answers.stream().anyMatch(Answer::leading) && Cover.isInSight(answers);
+    return answers.stream().anyMatch(Answer::leading) && QuorumCheck.isInSight(answers);
   }
 
   /** A further member may come to lead, so every node must know where to find it. */

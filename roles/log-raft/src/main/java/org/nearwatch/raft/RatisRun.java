@@ -124,11 +124,12 @@ final class RatisRun {
   @SuppressWarnings("unchecked")
   private void dialBy(Whereabouts whereabouts) {
     Object proxies = ((RaftServerRpcWithProxy<?, ?>) server.getServerRpc()).getProxies();
-    var dial = (CheckedFunction<RaftPeer, ?, IOException>) Reach.get(proxies, "createProxy");
+    var dial =
+        (CheckedFunction<RaftPeer, ?, IOException>) RatisInternals.get(proxies, "createProxy");
     CheckedFunction<RaftPeer, ?, IOException> followed =
         member ->
             Shortcuts.hearSuccessAtOnce(dial.apply(whereabouts.find(Peer.of(member)).toRaft()));
-    Reach.set(proxies, "createProxy", followed);
+    RatisInternals.set(proxies, "createProxy", followed);
   }
 
   Peer peer() {
@@ -436,7 +437,8 @@ final class RatisRun {
   /** Ratis gives no other way to it. */
   private ManagedChannel channel(Peer other, String field) throws IOException {
     var transport = (RaftServerRpcWithProxy<?, ?>) server.getServerRpc();
-    return (ManagedChannel) Reach.get(transport.getProxies().getProxy(other.raftId()), field);
+    return (ManagedChannel)
+        RatisInternals.get(transport.getProxies().getProxy(other.raftId()), field);
   }
 
   void close() throws IOException {

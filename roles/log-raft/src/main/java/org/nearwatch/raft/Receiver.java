@@ -18,7 +18,7 @@ import org.nearwatch.log.LogHeap;
  * Stands between the transport and a Ratis server, and keeps a follower's promise: a success leaves
  * only when the entries that it covers are on disk, and only in the term in which they came.
  */
-final class Receiver implements Reach.Around {
+final class Receiver implements RatisInternals.Around {
   /*
    * Ratis 3.3.0 breaks that promise in three ways, even with its composing of appends off:
    *
@@ -55,11 +55,11 @@ final class Receiver implements Reach.Around {
 
   /** The server as the transport must see it. */
   static RaftServer before(RaftServer server, Syncs syncs, Commits commits) {
-    return Reach.wrap(RaftServer.class, server, new Receiver(server, syncs, commits));
+    return RatisInternals.wrap(RaftServer.class, server, new Receiver(server, syncs, commits));
   }
 
   @Override
-  public @Nullable Object take(String method, Object[] arguments, Reach.Call call)
+  public @Nullable Object take(String method, Object[] arguments, RatisInternals.Call call)
       throws Throwable {
     return switch (method) {
       case "appendEntriesAsync" -> append((AppendEntriesRequestProto) arguments[0]);
@@ -74,7 +74,7 @@ final class Receiver implements Reach.Around {
     return request.getPreVote() ? newcomers.vote(request) : inTurn(() -> newcomers.vote(request));
   }
 
-  private @Nullable Object inTurn(Reach.Call call) throws Throwable {
+  private @Nullable Object inTurn(RatisInternals.Call call) throws Throwable {
     syncs.awaitAttached();
     synchronized (turn) {
       return call.proceed();

@@ -58,7 +58,7 @@ final class Sender extends GrpcLogAppender {
         @Override
         public LogAppender newLogAppender(
             RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
-          Reach.set(follower, "nextIndex", new NextIndex(follower.getNextIndex()));
+          RatisInternals.set(follower, "nextIndex", new NextIndex(follower.getNextIndex()));
           return new Sender(server, Shortcuts.withoutRecounts(leader, server, follower), follower);
         }
       };
@@ -93,7 +93,7 @@ final class Sender extends GrpcLogAppender {
     syncs = (Syncs) server.getStateMachine().data();
     var deadlines =
         new Deadlines(TimeoutExecutor.getInstance(), () -> System.nanoTime() / 1_000_000);
-    Reach.set(GrpcLogAppender.class, this, "scheduler", deadlines);
+    RatisInternals.set(GrpcLogAppender.class, this, "scheduler", deadlines);
   }
 
   /**

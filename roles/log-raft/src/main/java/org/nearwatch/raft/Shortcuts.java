@@ -38,7 +38,7 @@ final class Shortcuts {
 
   /** A follower answers an append on the thread that has synced it. */
   static void answerAfterSync(RaftServer.Division division, Syncs syncs) {
-    Reach.Around direct =
+    RatisInternals.Around direct =
         (method, arguments, call) -> {
           if (method.equals("execute") && syncs.isSyncingThread()) {
             ((Runnable) arguments[0]).run();
@@ -46,16 +46,17 @@ final class Shortcuts {
           }
           return call.proceed();
         };
-    var pool = (ExecutorService) Reach.get(division, "serverExecutor");
-    Reach.set(division, "serverExecutor", Reach.wrap(ExecutorService.class, pool, direct));
+    var pool = (ExecutorService) RatisInternals.get(division, "serverExecutor");
+    RatisInternals.set(
+        division, "serverExecutor", RatisInternals.wrap(ExecutorService.class, pool, direct));
   }
 
   /** The leader does not count again when a member acknowledges what is committed already. */
   static LeaderState withoutRecounts(
       LeaderState leader, RaftServer.Division division, FollowerInfo follower) {
-    Object transfer = Reach.get(division, "transferLeadership");
-    var handingOver = Reach.method(transfer.getClass(), "isSteppingDown");
-    return Reach.wrap(
+    Object transfer = RatisInternals.get(division, "transferLeadership");
+    var handingOver = RatisInternals.method(transfer.getClass(), "isSteppingDown");
+    return RatisInternals.wrap(
         LeaderState.class,
         leader,
         (method, _, call) ->
@@ -69,8 +70,8 @@ final class Shortcuts {
 
   /** The leader takes a follower's success on the network's thread. Gives {@code client} back. */
   static <T> T hearSuccessAtOnce(T client) {
-    var stub = (AbstractStub<?>) Reach.get(client, "asyncStub");
-    Reach.set(client, "asyncStub", stub.withInterceptors(new DirectCalls()));
+    var stub = (AbstractStub<?>) RatisInternals.get(client, "asyncStub");
+    RatisInternals.set(client, "asyncStub", stub.withInterceptors(new DirectCalls()));
     return client;
   }
 

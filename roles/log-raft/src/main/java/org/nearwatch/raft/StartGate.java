@@ -95,7 +95,7 @@ final class StartGate {
 
   private final NodeSpec self;
   private final List<NodeSpec> others;
-  private final Cover cover = new Cover();
+  private final QuorumCheck cover = new QuorumCheck();
 
   StartGate(NodeSpec self, List<NodeSpec> others) {
     this.self = self;
@@ -110,7 +110,7 @@ final class StartGate {
   Verdict decide(
       Standing own,
       ClusterId cluster,
-      Holdings holdings,
+      HeldWrites holdings,
       Map<String, Answer> answers,
       Set<String> gone) {
     SortedMap<ClusterId, List<String>> holders = new TreeMap<>();
@@ -159,7 +159,7 @@ final class StartGate {
 
   /** A member of the same descent whose feed is of another history. */
   private static @Nullable String rival(
-      Standing own, Holdings holdings, Map<String, Answer> answers) {
+      Standing own, HeldWrites holdings, Map<String, Answer> answers) {
     return own.descent().among(answers).entrySet().stream()
         .filter(each -> each.getValue().standing().isMember())
         .filter(each -> each.getValue().feed().runs().hasPartedFrom(holdings.checkpointed().runs()))
@@ -181,7 +181,7 @@ final class StartGate {
       boolean stranger,
       ClusterId common,
       Descent descent,
-      Holdings holdings,
+      HeldWrites holdings,
       Map<String, Answer> answers) {
     Map<String, Answer> kin = descent.among(answers);
     Standing best =
@@ -241,7 +241,7 @@ final class StartGate {
 
   /** Whether the others could let this node pass, with no floor and without hearing them all. */
   boolean expectsCover(Standing own, Map<String, Answer> answers) {
-    return canSpareOne(own) && Cover.isInSight(own.descent().among(answers).values());
+    return canSpareOne(own) && QuorumCheck.isInSight(own.descent().among(answers).values());
   }
 
   private static boolean canSpareOne(Standing log) {
@@ -259,7 +259,7 @@ final class StartGate {
   }
 
   private static Verdict unlessItHasMore(
-      Rejoin rejoin, Standing own, Holdings holdings, @Nullable Answer leader) {
+      Rejoin rejoin, Standing own, HeldWrites holdings, @Nullable Answer leader) {
     if (leader == null || leader.feed().equals(FeedSpan.NONE)) {
       return new Wait("waiting for a leader to show that it has this disk's writes");
     }

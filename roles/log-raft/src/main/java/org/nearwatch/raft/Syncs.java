@@ -56,16 +56,16 @@ final class Syncs implements StateMachine.DataApi {
     synchronized (this) {
       flushedIndex = log.getFlushIndex();
     }
-    RaftStorage storage = (RaftStorage) Reach.get(log, "storage");
+    RaftStorage storage = (RaftStorage) RatisInternals.get(log, "storage");
     RaftStorageMetadataFile vote = new Vote(storage.getMetadataFile());
-    Reach.set(
+    RatisInternals.set(
         log,
         "storage",
-        Reach.wrap(
+        RatisInternals.wrap(
             RaftStorage.class,
             storage,
             (method, _, call) -> method.equals("getMetadataFile") ? vote : call.proceed()));
-    worker.complete(Reach.get(log, "fileLogWorker"));
+    worker.complete(RatisInternals.get(log, "fileLogWorker"));
   }
 
   /** Ratis opens its port a moment before {@link #attach} can be called. */
@@ -143,12 +143,12 @@ final class Syncs implements StateMachine.DataApi {
   /** Whenever Ratis has renamed, truncated or created a segment, it writes to a new stream. */
   @SuppressWarnings("ReferenceEquality")
   private void syncFiles() throws IOException {
-    var out = (SegmentedRaftLogOutputStream) Reach.get(worker.join(), "out");
+    var out = (SegmentedRaftLogOutputStream) RatisInternals.get(worker.join(), "out");
     out.flush();
     if (segment == null || out != stream) {
       segment = files.syncNewSegment();
       stream = out;
-      Reach.set(out, "checksum", new FastChecksum());
+      RatisInternals.set(out, "checksum", new FastChecksum());
     }
     // A file that has been deleted can still be written and synced.
     if (!Files.exists(segment)) {

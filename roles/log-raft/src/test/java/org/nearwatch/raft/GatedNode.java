@@ -59,7 +59,7 @@ final class GatedNode {
     Standing own = disk.standing();
     ClusterId cluster = disk.peer == null ? ClusterId.UNKNOWN : CLUSTER;
     StartGate.Verdict decided =
-        entrance.gate().decide(own, cluster, Holdings.NONE, answers, Set.of());
+        entrance.gate().decide(own, cluster, HeldWrites.NONE, answers, Set.of());
     StartGate.Verdict verdict = entrance.next(decided, own, answers, nowMillis);
     if (verdict instanceof StartGate.Resume resume) {
       start(resume.term(), resume.floor());

@@ -190,7 +190,7 @@ final class Innards {
               try {
                 trail.setLong(state, ~trail.getLong(state));
               } catch (IllegalAccessException e) {
-                throw Reach.changed(e);
+                throw RatisInternals.changed(e);
               }
             },
             loop)

@@ -127,7 +127,7 @@ class RestoredPeersTest {
       Answer own = answers.remove(self.name());
       verdicts.add(
           new StartGate(self, others)
-              .decide(own.standing(), own.cluster(), Holdings.NONE, answers, Set.of()));
+              .decide(own.standing(), own.cluster(), HeldWrites.NONE, answers, Set.of()));
       if (verdicts.getLast() instanceof StartGate.JoinRestore(ClusterId cluster)) {
         stores.get(i).becomeRestored(cluster);
         return settle(stores);

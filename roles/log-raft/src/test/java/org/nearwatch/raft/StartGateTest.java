@@ -50,7 +50,7 @@ class StartGateTest {
               gate.decide(
                   member(0, 2, 2, 20),
                   OURS,
-                  Holdings.NONE,
+                  HeldWrites.NONE,
                   Map.of("log-1", leader, "log-2", other),
                   Set.of()))
           .isInstanceOf(term == 2 ? StartGate.Rejoin.class : StartGate.Resume.class);
@@ -72,7 +72,7 @@ class StartGateTest {
     Answer other = Answer.resting(member(2, 2, 2, 30), LogPoint.NONE, OURS, false);
     assertThat(
             gate.decide(
-                sole, OURS, Holdings.NONE, Map.of("log-1", leader, "log-2", other), Set.of()))
+                sole, OURS, HeldWrites.NONE, Map.of("log-1", leader, "log-2", other), Set.of()))
         .isInstanceOf(StartGate.Rejoin.class);
   }
 
@@ -163,7 +163,7 @@ class StartGateTest {
         .decide(
             member(self, 1, 1, 20),
             OURS,
-            Holdings.NONE,
+            HeldWrites.NONE,
             Map.of("log-" + other, answer),
             Set.of("log-2"));
   }
@@ -180,7 +180,7 @@ class StartGateTest {
             gate.decide(
                 member(0, 1, 1, 30),
                 OURS,
-                new Holdings(
+                new HeldWrites(
                     new FeedSpan(new LogPoint(1, 20), Runs.NONE, List.of(), position),
                     FeedSpan.NONE,
                     lastWrite),
@@ -225,7 +225,7 @@ class StartGateTest {
     assertThat(meet(Standing.EMPTY, ClusterId.UNKNOWN, THEIRS, OURS))
         .isInstanceOf(StartGate.Wait.class);
     Answer foreign = Answer.resting(member(1, 1, 1, 5), LogPoint.NONE, THEIRS, false);
-    assertThat(gate.decide(own, OURS, Holdings.NONE, Map.of("log-1", foreign), Set.of("log-2")))
+    assertThat(gate.decide(own, OURS, HeldWrites.NONE, Map.of("log-1", foreign), Set.of("log-2")))
         .as("nor does an order to go on")
         .isInstanceOf(StartGate.Wait.class);
   }
@@ -319,7 +319,7 @@ class StartGateTest {
     return gate.decide(
         own,
         cluster,
-        Holdings.NONE,
+        HeldWrites.NONE,
         Map.of(
             "log-1", Answer.resting(member(1, 1, 1, 20), LogPoint.NONE, one, false),
             "log-2", Answer.resting(member(2, 1, 1, 20), LogPoint.NONE, two, false)),
@@ -330,7 +330,7 @@ class StartGateTest {
     return gate.decide(
         member(0, 0, 0, -1),
         own,
-        Holdings.NONE,
+        HeldWrites.NONE,
         Map.of(
             "log-1", Answer.resting(member(1, 0, 0, -1), LogPoint.NONE, one, false),
             "log-2", Answer.resting(member(2, 0, 0, -1), LogPoint.NONE, two, false)),
@@ -342,6 +342,6 @@ class StartGateTest {
     for (int i = 0; i < others.length; i++) {
       answers.put("log-" + (i + 1), Answer.resting(others[i], LogPoint.NONE, OURS, false));
     }
-    return gate.decide(own, OURS, Holdings.NONE, answers, gone);
+    return gate.decide(own, OURS, HeldWrites.NONE, answers, gone);
   }
 }

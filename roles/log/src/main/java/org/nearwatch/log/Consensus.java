@@ -64,7 +64,7 @@ public interface Consensus {
      * Gives the span that the disk's feed would have after these entries, or {@link FeedSpan#NONE}
      * if that cannot be found out. It stores nothing of them. The disk must be withheld.
      */
-    void rehearse(Rehearsal.Entries entries, Consumer<FeedSpan> done);
+    void rehearse(FeedRehearsal.Entries entries, Consumer<FeedSpan> done);
 
     /** Whether an operator wants the log node of this name not to lead. */
     boolean isDraining(String node);

@@ -109,7 +109,7 @@ final class EntryBatcher {
   private final ArrayDeque<Request> waiting = new ArrayDeque<>();
   private final ArrayDeque<Proposal> proposed = new ArrayDeque<>();
   private Loop.@Nullable Timer timer;
-  private Pace pace;
+  private LeaderPace pace;
   private History history = History.UNKNOWN;
   private long term;
 
@@ -141,7 +141,7 @@ final class EntryBatcher {
     rules = Rules.proposed(settings);
     this.needsSealKey = needsSealKey;
     this.space = space;
-    pace = new Pace(loop.nowMillis());
+    pace = new LeaderPace(loop.nowMillis());
     nextId = loop.random().nextLong();
     proposedAtMillis = loop.nowMillis() - HEARTBEAT_MILLIS;
     env.network().serve(WriteProtocol.SERVICE, _ -> new Writer());
@@ -156,7 +156,7 @@ final class EntryBatcher {
     waitingBytes = 0;
     proposedBytes = 0;
     if (term != consensus.leadingTerm()) {
-      pace = new Pace(loop.nowMillis());
+      pace = new LeaderPace(loop.nowMillis());
       shortfall.clear();
       run = nextId;
     }

@@ -18,7 +18,7 @@ import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.ClusterKey;
-import org.nearwatch.log.Checkpoint.Listed;
+import org.nearwatch.log.LogCheckpoint.Listed;
 
 /**
  * The log's part of a backup: its state, its retry keys, and the ticks since the backup began. It
@@ -42,11 +42,11 @@ public final class FeedBackup {
    */
   public record Origin(ClusterKey cluster, long end, int checksum, long wallMillis, Plan plan) {
     /** The file of a backup that says so. */
-    public static final String FILE = Checkpoint.FILE;
+    public static final String FILE = LogCheckpoint.FILE;
 
     /** Throws {@link MalformedException} if the file is damaged. */
     public static Origin decode(byte[] file) {
-      FeedState state = Checkpoint.decode(file).readState(Settings.DEFAULTS, 0);
+      FeedState state = LogCheckpoint.decode(file).readState(Settings.DEFAULTS, 0);
       return new Origin(
           new ClusterKey(state.sealKey()),
           state.position(),
@@ -62,7 +62,7 @@ public final class FeedBackup {
   /** How much of each file has been checked. For the one piece of disk work that is under way. */
   private final Map<String, Long> soundBytes = new HashMap<>();
 
-  private @Nullable Checkpoint kept;
+  private @Nullable LogCheckpoint kept;
   private @Nullable Extent extent;
   private long keptIndex;
   private int source;
@@ -75,24 +75,24 @@ public final class FeedBackup {
 
   /** A backup's {@link Origin#FILE} with another plan. */
   public static byte[] withPlan(byte[] file, Plan plan) {
-    Checkpoint old = Checkpoint.decode(file);
+    LogCheckpoint old = LogCheckpoint.decode(file);
     FeedState state = old.readState(Settings.DEFAULTS, 0);
     state.replacePlan(plan);
     return withState(old, state).encode();
   }
 
-  private static Checkpoint withState(Checkpoint old, FeedState state) {
+  private static LogCheckpoint withState(LogCheckpoint old, FeedState state) {
     WireWriter out = new WireWriter();
     state.write(out);
-    return new Checkpoint(old.files(), out.toBytes());
+    return new LogCheckpoint(old.files(), out.toBytes());
   }
 
   /** Gives a finished backup's ticks that end after a position. It blocks. */
   public static void readTicks(Disk disk, long after, Consumer<Tick> sink) throws IOException {
-    List<Listed> files = ticksOf(Checkpoint.decode(disk.readAll(Checkpoint.FILE)));
+    List<Listed> files = ticksOf(LogCheckpoint.decode(disk.readAll(LogCheckpoint.FILE)));
     long begun = files.stream().filter(file -> file.start() <= after).count();
     for (Listed file : files.stream().skip(Math.max(0, begun - 1)).toList()) {
-      Segment segment = new Segment(disk, file.name());
+      FrameSegment segment = new FrameSegment(disk, file.name());
       try {
         segment.load(
             file.length(),
@@ -105,7 +105,7 @@ public final class FeedBackup {
         segment.close();
       }
       if (segment.length() < file.length()) {
-        throw new Segment.DamagedException(file.name(), segment.length());
+        throw new FrameSegment.DamagedException(file.name(), segment.length());
       }
     }
   }
@@ -152,18 +152,18 @@ public final class FeedBackup {
   }
 
   /** Cuts off what came damaged, so that the next source is asked for it. */
-  private Checkpoint checkNewBytes(Checkpoint copied) throws IOException {
+  private LogCheckpoint checkNewBytes(LogCheckpoint copied) throws IOException {
     for (Listed listed : copied.files()) {
       String name = listed.name();
       long sound =
-          Segment.soundThrough(
+          FrameSegment.soundThrough(
               env.disk(), name, soundBytes.getOrDefault(name, 0L), listed.length());
       soundBytes.put(name, sound);
       if (sound < listed.length()) {
         try (DiskFile file = env.disk().open(name)) {
           file.truncate(sound);
         }
-        throw new Segment.DamagedException(name, sound);
+        throw new FrameSegment.DamagedException(name, sound);
       }
     }
     return copied;
@@ -176,11 +176,11 @@ public final class FeedBackup {
    * @return their names
    */
   public List<String> finish() throws IOException {
-    Checkpoint last = Objects.requireNonNull(kept);
+    LogCheckpoint last = Objects.requireNonNull(kept);
     FeedState state = last.readState(Settings.DEFAULTS, 0);
     state.detach();
     Ledger.open(env.disk(), Settings.DEFAULTS, 0, withState(last, state)).close();
-    List<String> names = new ArrayList<>(List.of(Checkpoint.FILE));
+    List<String> names = new ArrayList<>(List.of(LogCheckpoint.FILE));
     last.files().forEach(file -> names.add(file.name()));
     return names;
   }
@@ -188,33 +188,33 @@ public final class FeedBackup {
   /**
    * Goes on from the newest segment that is here, or else begins again with the source's newest.
    */
-  private Checkpoint withoutOldTicks(Checkpoint described) {
+  private LogCheckpoint withoutOldTicks(LogCheckpoint described) {
     List<Listed> offered = ticksOf(described);
     List<Listed> here = ticksOf(kept);
     int joint = here.isEmpty() ? -1 : indexOf(here.getLast(), offered);
     List<Listed> files = new ArrayList<>(described.files());
     files.removeAll(offered.subList(0, joint < 0 ? Math.max(0, offered.size() - 1) : joint));
-    return new Checkpoint(described.version(), files, described.state());
+    return new LogCheckpoint(described.version(), files, described.state());
   }
 
-  private void keep(Checkpoint copied) {
+  private void keep(LogCheckpoint copied) {
     List<Listed> here = ticksOf(kept);
     List<Listed> files = new ArrayList<>(copied.files());
     if (!here.isEmpty() && indexOf(here.getLast(), files) >= 0) {
       files.addAll(0, here.subList(0, here.size() - 1));
     }
-    kept = new Checkpoint(copied.version(), files, copied.state());
+    kept = new LogCheckpoint(copied.version(), files, copied.state());
     FeedState state = kept.readState(Settings.DEFAULTS, 0);
     keptIndex = state.applied().index();
     long start = ticksOf(kept).stream().mapToLong(Listed::start).min().orElse(0);
     extent = new Extent(start, state.position(), state.heartbeat().wallMillis(), state.plan());
   }
 
-  private static List<Listed> ticksOf(@Nullable Checkpoint checkpoint) {
+  private static List<Listed> ticksOf(@Nullable LogCheckpoint checkpoint) {
     return checkpoint == null
         ? List.of()
         : checkpoint.files().stream()
-            .filter(file -> file.name().startsWith(Checkpoint.TICKS))
+            .filter(file -> file.name().startsWith(LogCheckpoint.TICKS))
             .toList();
   }
 

@@ -28,7 +28,7 @@ final class FeedFetch {
 
   /** Hears, off the loop, what is still to be fetched: at first, and after each file. */
   interface Room {
-    void make(Checkpoint described, long lackingBytes) throws IOException;
+    void make(LogCheckpoint described, long lackingBytes) throws IOException;
   }
 
   /**
@@ -40,14 +40,14 @@ final class FeedFetch {
   record Wish(long leastIndex, long leastInDispute, boolean evenFromLeader, boolean asWitness) {}
 
   /** A checkpoint whose files are here, unchecked, and what its source lacks of them. */
-  record Fetched(Checkpoint checkpoint, List<Hole> holes) {}
+  record Fetched(LogCheckpoint checkpoint, List<Hole> holes) {}
 
   private record Lack(String name, long from, long to) {}
 
   private final Env env;
   private final FetchLink source;
   private final Wish wish;
-  private final UnaryOperator<Checkpoint> wanted;
+  private final UnaryOperator<LogCheckpoint> wanted;
   private final Room room;
   private final Consumer<@Nullable Fetched> done;
   private final ArrayDeque<Lack> lacks = new ArrayDeque<>();
@@ -62,7 +62,7 @@ final class FeedFetch {
       Env env,
       FetchLink source,
       Wish wish,
-      UnaryOperator<Checkpoint> wanted,
+      UnaryOperator<LogCheckpoint> wanted,
       Room room,
       Consumer<@Nullable Fetched> done) {
     this.env = env;
@@ -83,7 +83,7 @@ final class FeedFetch {
             .bool(wish.evenFromLeader())
             .bool(wish.asWitness()),
         in -> {
-          Checkpoint described = wanted.apply(Checkpoint.decode(in.bytes()));
+          LogCheckpoint described = wanted.apply(LogCheckpoint.decode(in.bytes()));
           List<Hole> holes = new ArrayList<>();
           while (in.hasMore()) {
             holes.add(Hole.read(in));
@@ -94,9 +94,9 @@ final class FeedFetch {
         () -> end(null));
   }
 
-  private List<Lack> findLacks(Checkpoint described) throws IOException {
+  private List<Lack> findLacks(LogCheckpoint described) throws IOException {
     List<Lack> found = new ArrayList<>();
-    for (Checkpoint.Listed listed : described.files()) {
+    for (LogCheckpoint.Listed listed : described.files()) {
       try (DiskFile file = env.disk().open(listed.name())) {
         for (long from = file.size(); from < listed.length(); from += FetchServer.PIECE_BYTES) {
           long to = Math.min(from + FetchServer.PIECE_BYTES, listed.length());
@@ -116,7 +116,7 @@ final class FeedFetch {
     if (piece.remaining() != lack.to() - lack.from()) {
       throw new MalformedException("a piece of " + lack.name() + " has the wrong length");
     }
-    Checkpoint described = Objects.requireNonNull(fetched).checkpoint();
+    LogCheckpoint described = Objects.requireNonNull(fetched).checkpoint();
     boolean endsFile = lacks.isEmpty() || !lacks.getFirst().name().equals(lack.name());
     long lacking = bytesOf(lacks);
     offload(

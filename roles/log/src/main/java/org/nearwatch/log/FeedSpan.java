@@ -19,18 +19,18 @@ public record FeedSpan(LogPoint applied, Runs runs, List<Gap> gaps, long end) {
 
   /** That of the checkpoint on a node's disk, if it can be read. Blocks. */
   public static FeedSpan checkpointed(Disk disk) {
-    FeedState state = Checkpoint.ownState(disk);
+    FeedState state = LogCheckpoint.ownState(disk);
     return state == null ? NONE : state.span();
   }
 
   /** That of a feed which the node has given up, and not yet replaced. Blocks. */
   public static FeedSpan givenUp(Disk disk) throws IOException {
-    return Spares.oldSpan(disk);
+    return FormerSegments.oldSpan(disk);
   }
 
   /** Makes that feed a stopped node's own again. Blocks. */
   public static void takeBack(Disk disk) throws IOException {
-    Spares.takeBack(disk);
+    FormerSegments.takeBack(disk);
   }
 
   /** The position at which either feed ends, or leaps or begins a run as the other does not. */

@@ -81,7 +81,7 @@ final class FetchServer {
     Request request = in.oneOf(Request.values());
     if (request == Request.SPARES) {
       Wanted wanted = Wanted.read(in);
-      reply(link, () -> Spares.find(env.disk(), wanted).write(new WireWriter()));
+      reply(link, () -> FormerSegments.find(env.disk(), wanted).write(new WireWriter()));
     } else if (request == Request.FRAMES) {
       frames(link, open, Wanted.read(in));
     } else if (open == null || hasNothingAgreed(open)) {
@@ -111,7 +111,7 @@ final class FetchServer {
         link,
         () -> {
           byte[] frames = FrameSearch.find(env.disk(), "", wanted);
-          return new WireWriter().bytes(Segment.framesThrough(frames, end -> end <= last));
+          return new WireWriter().bytes(FrameSegment.framesThrough(frames, end -> end <= last));
         });
   }
 
@@ -127,7 +127,7 @@ final class FetchServer {
       link.close();
       return;
     }
-    Checkpoint checkpoint = disputed ? open.lastSynced().checkpoint() : open.describe();
+    LogCheckpoint checkpoint = disputed ? open.lastSynced().checkpoint() : open.describe();
     WireWriter answer = new WireWriter().bytes(checkpoint.encode());
     open.ticks().holes().forEach(hole -> hole.write(answer));
     sendOnceVouched(
@@ -156,17 +156,17 @@ final class FetchServer {
   }
 
   /** How much of a segment may be read. */
-  private long offered(Ledger open, Segment segment) {
+  private long offered(Ledger open, FrameSegment segment) {
     return !escrow.isDisputed()
         ? segment.length()
         : open.lastSynced().checkpoint().files().stream()
             .filter(file -> file.name().equals(segment.name()))
-            .mapToLong(Checkpoint.Listed::length)
+            .mapToLong(LogCheckpoint.Listed::length)
             .sum();
   }
 
   private void read(Link link, Ledger open, String name, long offset, int length) {
-    Segment segment = open.segment(name);
+    FrameSegment segment = open.segment(name);
     if (segment == null
         || length == 0
         || length > PIECE_BYTES

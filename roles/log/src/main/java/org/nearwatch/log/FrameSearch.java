@@ -28,12 +28,12 @@ final class FrameSearch {
    */
   record Wanted(String name, long offset, long limit, long after) {
     boolean isTicks() {
-      return name.startsWith(Checkpoint.TICKS);
+      return name.startsWith(LogCheckpoint.TICKS);
     }
 
     /** What is left once these have come. */
     Wanted past(byte[] frames) {
-      return new Wanted(name, offset + frames.length, limit, Segment.endOf(frames));
+      return new Wanted(name, offset + frames.length, limit, FrameSegment.endOf(frames));
     }
 
     WireWriter write(WireWriter out) {
@@ -42,7 +42,9 @@ final class FrameSearch {
 
     static Wanted read(WireReader in) {
       Wanted wanted = new Wanted(in.string(), in.varlong(), in.varlong(), in.varlong());
-      if (!Checkpoint.isSegment(wanted.name) || wanted.offset < 0 || wanted.limit < wanted.offset) {
+      if (!LogCheckpoint.isSegment(wanted.name)
+          || wanted.offset < 0
+          || wanted.limit < wanted.offset) {
         throw new MalformedException("frames are wanted from no part of a segment");
       }
       return wanted;
@@ -54,25 +56,25 @@ final class FrameSearch {
   /** About a megabyte of them, or none, from the files whose names have this prefix. */
   static byte[] find(Disk disk, String prefix, Wanted wanted) throws IOException {
     byte[] there =
-        Segment.soundFrames(disk, prefix + wanted.name(), wanted.offset(), wanted.limit());
-    if (there.length > 0 && Segment.startAt(there, 0) == wanted.after()) {
+        FrameSegment.soundFrames(disk, prefix + wanted.name(), wanted.offset(), wanted.limit());
+    if (there.length > 0 && FrameSegment.startAt(there, 0) == wanted.after()) {
       return there;
     }
-    String series = prefix + (wanted.isTicks() ? Checkpoint.TICKS : Checkpoint.KEYS);
+    String series = prefix + (wanted.isTicks() ? LogCheckpoint.TICKS : LogCheckpoint.KEYS);
     // Two, since files that were being fetched may lie among those that the node had.
     List<String> nearest =
         disk.list().reversed().stream()
             .filter(
                 name ->
                     name.startsWith(series)
-                        && Checkpoint.isSegment(name.substring(prefix.length())))
-            .filter(name -> Checkpoint.startOf(name) <= wanted.after())
+                        && LogCheckpoint.isSegment(name.substring(prefix.length())))
+            .filter(name -> LogCheckpoint.startOf(name) <= wanted.after())
             .limit(2)
             .toList();
     for (String name : nearest) {
       long at = offsetOf(disk, name, 0, start -> start == wanted.after());
       if (at >= 0) {
-        return Segment.soundFrames(disk, name, at, at + wanted.limit() - wanted.offset());
+        return FrameSegment.soundFrames(disk, name, at, at + wanted.limit() - wanted.offset());
       }
     }
     return new byte[0];
@@ -82,14 +84,15 @@ final class FrameSearch {
   static long offsetOf(Disk disk, String name, long from, LongPredicate test) throws IOException {
     try (DiskFile file = disk.open(name)) {
       for (long at = from; at < file.size(); at += SCAN_BYTES) {
-        byte[] data = new byte[(int) Math.min(SCAN_BYTES + Segment.HEADER_BYTES, file.size() - at)];
+        byte[] data =
+            new byte[(int) Math.min(SCAN_BYTES + FrameSegment.HEADER_BYTES, file.size() - at)];
         readWhatCanBe(file, at, data, 0, data.length);
-        for (int i = 0; i + Segment.HEADER_BYTES < data.length; i++) {
-          long start = Segment.startAt(data, i);
+        for (int i = 0; i + FrameSegment.HEADER_BYTES < data.length; i++) {
+          long start = FrameSegment.startAt(data, i);
           if (test.test(start)
-              && Segment.endAt(data, i) > start
+              && FrameSegment.endAt(data, i) > start
               && Bytes.getInt(data, i + Integer.BYTES) > 0
-              && Segment.isSoundAt(file, at + i)) {
+              && FrameSegment.isSoundAt(file, at + i)) {
             return at + i;
           }
         }

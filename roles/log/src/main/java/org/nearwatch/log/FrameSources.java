@@ -9,7 +9,10 @@ import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.log.FetchServer.Request;
 import org.nearwatch.log.FrameSearch.Wanted;
 
-/** Asks the files of all log nodes for frames, one after another, and then their {@link Spares}. */
+/**
+ * Asks the files of all log nodes for frames, one after another, and then their {@link
+ * FormerSegments}.
+ */
 final class FrameSources {
   private interface Source {
     void frames(Wanted wanted, Consumer<byte[]> given);
@@ -49,7 +52,7 @@ final class FrameSources {
         .frames(
             wanted,
             offered -> {
-              byte[] frames = Segment.framesThrough(offered, _ -> true);
+              byte[] frames = FrameSegment.framesThrough(offered, _ -> true);
               if (frames.length > 0 || source + 1 == sources.size()) {
                 given.accept(frames);
               } else {
@@ -74,22 +77,22 @@ final class FrameSources {
   private void askPeersSpares(FetchLink link, Wanted wanted, Consumer<byte[]> given) {
     link.ask(
         wanted.write(new WireWriter().u8(Request.SPARES.ordinal())),
-        in -> given.accept(shared(wanted, Spares.Found.read(in))),
+        in -> given.accept(shared(wanted, FormerSegments.Found.read(in))),
         () -> given.accept(new byte[0]));
   }
 
   private void askOwnSpares(Wanted wanted, Consumer<byte[]> given) {
     env.loop()
         .offload(
-            () -> Spares.find(env.disk(), wanted),
+            () -> FormerSegments.find(env.disk(), wanted),
             found -> given.accept(shared(wanted, found)),
             _ -> given.accept(new byte[0]));
   }
 
   /** Those of the frames that are from before the two feeds may have parted. */
-  private byte[] shared(Wanted wanted, Spares.Found found) {
+  private byte[] shared(Wanted wanted, FormerSegments.Found found) {
     long last = state.lastSharedWith(found.position());
-    return Segment.framesThrough(
+    return FrameSegment.framesThrough(
         found.frames(), end -> (wanted.isTicks() ? end : state.positionOf(end)) <= last);
   }
 }

@@ -55,7 +55,7 @@ final class HoleWatch {
     if (ledger == null || asking) {
       return;
     }
-    List<Segment> damaged =
+    List<FrameSegment> damaged =
         ledger.ticks().segments().stream().filter(each -> !each.holes().isEmpty()).toList();
     if (!damaged.isEmpty()) {
       asking = true;
@@ -65,10 +65,10 @@ final class HoleWatch {
 
   private final class Trial {
     private final Ledger ledger;
-    private final Segment segment;
+    private final FrameSegment segment;
     private final FrameSources sources;
 
-    Trial(Ledger ledger, Segment segment) {
+    Trial(Ledger ledger, FrameSegment segment) {
       this.ledger = ledger;
       this.segment = segment;
       sources = new FrameSources(env, peers, ledger.state(), /* ownFirst= */ true);
@@ -82,7 +82,9 @@ final class HoleWatch {
       }
       end();
       keeper.readFailed(
-          ledger, segment, new Segment.DamagedException(segment.name(), holes.getFirst().from()));
+          ledger,
+          segment,
+          new FrameSegment.DamagedException(segment.name(), holes.getFirst().from()));
     }
 
     private void askFor(int hole, Wanted wanted) {

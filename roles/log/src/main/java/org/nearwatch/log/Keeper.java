@@ -66,7 +66,7 @@ final class Keeper {
 
   private final Env env;
   private final Settings settings;
-  private final Mender mender;
+  private final LedgerMender mender;
   private final Owner owner;
   private final List<Waiter> waiters = new ArrayList<>();
   private final List<Runnable> resets = new ArrayList<>();
@@ -103,7 +103,7 @@ final class Keeper {
   Keeper(Env env, Settings settings, List<Address> peers, Owner owner) {
     this.env = env;
     this.settings = settings;
-    mender = new Mender(env, settings, peers);
+    mender = new LedgerMender(env, settings, peers);
     this.owner = owner;
     env.loop().execute(this::step);
     env.loop().every(STEP_MILLIS, this::step);
@@ -196,7 +196,7 @@ final class Keeper {
   }
 
   /** The ledger is closed meanwhile, and then opened anew. */
-  void rehearse(Rehearsal.Entries entries, Consumer<FeedSpan> done) {
+  void rehearse(FeedRehearsal.Entries entries, Consumer<FeedSpan> done) {
     if (toldWhatIsNeeded || worthless || !resets.isEmpty()) {
       env.loop().execute(() -> done.accept(FeedSpan.NONE));
       return;
@@ -216,7 +216,7 @@ final class Keeper {
     long salt = env.loop().random().nextLong();
     env.loop()
         .offload(
-            () -> Rehearsal.run(env.disk(), settings, salt, entries),
+            () -> FeedRehearsal.run(env.disk(), settings, salt, entries),
             end,
             _ -> end.accept(FeedSpan.NONE));
   }
@@ -239,8 +239,8 @@ final class Keeper {
   }
 
   /** A read of an open ledger's segment has failed. */
-  void readFailed(Ledger from, Segment segment, IOException cause) {
-    if (!(cause instanceof Segment.RefusedException)
+  void readFailed(Ledger from, FrameSegment segment, IOException cause) {
+    if (!(cause instanceof FrameSegment.RefusedException)
         && from.equals(ledger())
         && segment.equals(from.segment(segment.name()))) {
       // In a dispute the last checkpoint stays.
@@ -329,10 +329,10 @@ final class Keeper {
     Disk disk = env.disk();
     replace(
         () -> {
-          if (!disk.list().contains(Checkpoint.FILE)) {
+          if (!disk.list().contains(LogCheckpoint.FILE)) {
             return Ledger.create(disk, settings, salt);
           }
-          Checkpoint own = Checkpoint.readOwn(disk);
+          LogCheckpoint own = LogCheckpoint.readOwn(disk);
           return Ledger.open(disk, settings, salt, own, own.files());
         },
         () -> triedDisk = true);
@@ -471,7 +471,7 @@ final class Keeper {
               }
             },
             cause -> {
-              if (cause instanceof Segment.DamagedException) {
+              if (cause instanceof FrameSegment.DamagedException) {
                 busy = false;
                 mend(open, cause);
               } else {

@@ -34,15 +34,15 @@ final class Ledger {
 
   /** A checkpoint does not go with the files on the disk. None of them has been changed. */
   static final class FlawedException extends IOException {
-    private final transient List<Checkpoint.Listed> files;
+    private final transient List<LogCheckpoint.Listed> files;
 
-    FlawedException(String message, List<Checkpoint.Listed> files) {
+    FlawedException(String message, List<LogCheckpoint.Listed> files) {
       super(message);
       this.files = files;
     }
 
     /** Those that are short, damaged or unreadable. None if they are sound, but do not fit. */
-    List<Checkpoint.Listed> files() {
+    List<LogCheckpoint.Listed> files() {
       return files;
     }
   }
@@ -57,15 +57,17 @@ final class Ledger {
   private FeedState state;
   private @Nullable Integer loadedChecksum;
   private long framedPosition;
-  private Synced synced = new Synced(LogPoint.NONE, 0, 0, new Checkpoint(List.of(), new byte[0]));
+  private Synced synced =
+      new Synced(LogPoint.NONE, 0, 0, new LogCheckpoint(List.of(), new byte[0]));
 
   private Ledger(Disk disk, Settings settings, long salt) {
     this.disk = disk;
     this.settings = settings;
     int window = settings.getInt(Setting.RETRY_WINDOW_POSITIONS);
     // These only say where a file ends and the next begins, in which nodes may differ.
-    ticks = new Series(disk, Checkpoint.TICKS, segmentBytes(settings.get(Setting.RETENTION_BYTES)));
-    keys = new Series(disk, Checkpoint.KEYS, segmentBytes(16L * window));
+    ticks =
+        new Series(disk, LogCheckpoint.TICKS, segmentBytes(settings.get(Setting.RETENTION_BYTES)));
+    keys = new Series(disk, LogCheckpoint.KEYS, segmentBytes(16L * window));
     ages = new TickAges(Erasure.of(settings));
     state = new FeedState(Rules.unnamed(settings), salt);
   }
@@ -74,7 +76,10 @@ final class Ledger {
     return Math.clamp(keptBytes / 8, SMALLEST_SEGMENT_BYTES, LARGEST_SEGMENT_BYTES);
   }
 
-  /** Starts an empty feed, and makes {@link Spares} of whatever the disk holds of one. Blocks. */
+  /**
+   * Starts an empty feed, and makes {@link FormerSegments} of whatever the disk holds of one.
+   * Blocks.
+   */
   static Ledger create(Disk disk, Settings settings, long salt) throws IOException {
     return create(disk, settings, salt, Long.MAX_VALUE);
   }
@@ -82,7 +87,7 @@ final class Ledger {
   /** The same, in place of a feed that forked after a position. */
   static Ledger create(Disk disk, Settings settings, long salt, long soundThrough)
       throws IOException {
-    Spares.setAside(disk, soundThrough);
+    FormerSegments.setAside(disk, soundThrough);
     Ledger ledger = new Ledger(disk, settings, salt);
     ledger.discardUnlisted(/* keepMarks= */ false);
     return ledger;
@@ -93,7 +98,7 @@ final class Ledger {
    *
    * @throws FlawedException if any is not as it was written
    */
-  static Ledger open(Disk disk, Settings settings, long salt, Checkpoint checkpoint)
+  static Ledger open(Disk disk, Settings settings, long salt, LogCheckpoint checkpoint)
       throws IOException {
     return open(disk, settings, salt, checkpoint, List.of());
   }
@@ -105,7 +110,11 @@ final class Ledger {
    * @param known the files of the disk's last checkpoint
    */
   static Ledger open(
-      Disk disk, Settings settings, long salt, Checkpoint checkpoint, List<Checkpoint.Listed> known)
+      Disk disk,
+      Settings settings,
+      long salt,
+      LogCheckpoint checkpoint,
+      List<LogCheckpoint.Listed> known)
       throws IOException {
     return open(disk, settings, salt, checkpoint, known, _ -> false);
   }
@@ -118,8 +127,8 @@ final class Ledger {
       Disk disk,
       Settings settings,
       long salt,
-      Checkpoint checkpoint,
-      List<Checkpoint.Listed> known,
+      LogCheckpoint checkpoint,
+      List<LogCheckpoint.Listed> known,
       Predicate<Hole> borne)
       throws IOException {
     Ledger ledger = new Ledger(disk, settings, salt);
@@ -127,9 +136,9 @@ final class Ledger {
       ledger.load(checkpoint, salt, known, borne);
       byte[] encoded = checkpoint.encode();
       // A node must open its own feed on a full disk, since only then can it trim it.
-      boolean kept = Checkpoint.isOwn(disk, encoded);
+      boolean kept = LogCheckpoint.isOwn(disk, encoded);
       if (!kept) {
-        disk.writeAtomically(Checkpoint.FILE, encoded, encoded.length);
+        disk.writeAtomically(LogCheckpoint.FILE, encoded, encoded.length);
       }
       ledger.discardUnlisted(/* keepMarks= */ kept);
       return ledger;
@@ -138,27 +147,28 @@ final class Ledger {
       throw e;
     } catch (MalformedException e) {
       ledger.close();
-      throw new FlawedException(Checkpoint.FILE + " is damaged: " + e.getMessage(), List.of());
+      throw new FlawedException(LogCheckpoint.FILE + " is damaged: " + e.getMessage(), List.of());
     }
   }
 
   private void load(
-      Checkpoint checkpoint, long salt, List<Checkpoint.Listed> known, Predicate<Hole> borne)
+      LogCheckpoint checkpoint, long salt, List<LogCheckpoint.Listed> known, Predicate<Hole> borne)
       throws IOException {
     state = checkpoint.readState(settings, salt);
-    Segment.Frames keyFrames = state.keys()::read;
+    FrameSegment.Frames keyFrames = state.keys()::read;
     String damage = null;
-    List<Checkpoint.Listed> damaged = new ArrayList<>();
-    List<Checkpoint.Listed> files = checkpoint.files();
-    for (Checkpoint.Listed listed : files.subList(assumeOldTicks(files, known), files.size())) {
+    List<LogCheckpoint.Listed> damaged = new ArrayList<>();
+    List<LogCheckpoint.Listed> files = checkpoint.files();
+    for (LogCheckpoint.Listed listed : files.subList(assumeOldTicks(files, known), files.size())) {
       Series series = keys.owns(listed.name()) ? keys : ticks;
-      Segment.Frames frames =
+      FrameSegment.Frames frames =
           damage != null ? (_, _, _) -> {} : series.equals(keys) ? keyFrames : this::checkTick;
       if (!series.load(listed, frames)
           && !(series.equals(ticks) && loadAround(checkpoint, listed, frames, borne))) {
         damaged.add(listed);
         damage =
-            Segment.DamagedException.describe(listed.name(), series.segments().getLast().length());
+            FrameSegment.DamagedException.describe(
+                listed.name(), series.segments().getLast().length());
       }
     }
     if (damage != null) {
@@ -169,7 +179,7 @@ final class Ledger {
         || !chainsTo(state.checksum())) {
       throw new MalformedException("its files do not end where its state does");
     }
-    for (Segment segment : segments()) {
+    for (FrameSegment segment : segments()) {
       segment.sync();
     }
     disk.syncNames();
@@ -179,14 +189,17 @@ final class Ledger {
 
   /** Goes on with the newest segment of ticks, and says whether it came to the listed length. */
   private boolean loadAround(
-      Checkpoint checkpoint, Checkpoint.Listed listed, Segment.Frames frames, Predicate<Hole> borne)
+      LogCheckpoint checkpoint,
+      LogCheckpoint.Listed listed,
+      FrameSegment.Frames frames,
+      Predicate<Hole> borne)
       throws IOException {
     long through =
-        checkpoint.filesOf(Checkpoint.TICKS).stream()
-            .mapToLong(Checkpoint.Listed::start)
+        checkpoint.filesOf(LogCheckpoint.TICKS).stream()
+            .mapToLong(LogCheckpoint.Listed::start)
             .filter(start -> start > listed.start())
             .reduce(state.position(), Math::min);
-    Segment segment = ticks.segments().getLast();
+    FrameSegment segment = ticks.segments().getLast();
     while (segment.length() < listed.length()) {
       Hole hole = segment.findHole(listed, through);
       if (hole == null || !borne.test(hole)) {
@@ -203,12 +216,12 @@ final class Ledger {
    * Returns how many of the first files it took. The last known one is left to be read, so that all
    * which was copied after it must continue its checksum.
    */
-  private int assumeOldTicks(List<Checkpoint.Listed> files, List<Checkpoint.Listed> known)
+  private int assumeOldTicks(List<LogCheckpoint.Listed> files, List<LogCheckpoint.Listed> known)
       throws IOException {
-    Set<String> names = known.stream().map(Checkpoint.Listed::name).collect(toSet());
+    Set<String> names = known.stream().map(LogCheckpoint.Listed::name).collect(toSet());
     int taken = 0;
     for (; taken + 1 < files.size(); taken++) {
-      Checkpoint.Listed next = files.get(taken + 1);
+      LogCheckpoint.Listed next = files.get(taken + 1);
       if (!ticks.owns(next.name())
           || !names.contains(next.name())
           || !known.contains(files.get(taken))
@@ -238,13 +251,13 @@ final class Ledger {
   }
 
   private void discardUnlisted(boolean keepMarks) throws IOException {
-    for (Segment segment : segments()) {
+    for (FrameSegment segment : segments()) {
       segment.cutFile();
     }
     for (String name : disk.list()) {
       if (name.equals(Patchwork.DRAFT)
           || (Leftovers.isMark(name) && !keepMarks)
-          || (Checkpoint.isSegment(name) && segment(name) == null)) {
+          || (LogCheckpoint.isSegment(name) && segment(name) == null)) {
         disk.delete(name);
       }
     }
@@ -263,11 +276,11 @@ final class Ledger {
     return keys;
   }
 
-  @Nullable Segment segment(String name) {
+  @Nullable FrameSegment segment(String name) {
     return segments().stream().filter(each -> each.name().equals(name)).findAny().orElse(null);
   }
 
-  private List<Segment> segments() {
+  private List<FrameSegment> segments() {
     return Stream.concat(ticks.segments().stream(), keys.segments().stream()).toList();
   }
 
@@ -302,9 +315,10 @@ final class Ledger {
 
   /** The blocking work that puts what is queued into the files, without syncing them. */
   Loop.Work<Ledger> writeOut() {
-    List<Segment> behind = segments().stream().filter(each -> each.unwrittenBytes() > 0).toList();
+    List<FrameSegment> behind =
+        segments().stream().filter(each -> each.unwrittenBytes() > 0).toList();
     return () -> {
-      for (Segment segment : behind) {
+      for (FrameSegment segment : behind) {
         segment.writeOut();
       }
       return this;
@@ -312,10 +326,12 @@ final class Ledger {
   }
 
   /** The present state. */
-  Checkpoint describe() {
+  LogCheckpoint describe() {
     state.write(scratch.clear());
-    return new Checkpoint(
-        segments().stream().map(each -> new Checkpoint.Listed(each.name(), each.length())).toList(),
+    return new LogCheckpoint(
+        segments().stream()
+            .map(each -> new LogCheckpoint.Listed(each.name(), each.length()))
+            .toList(),
         scratch.toBytes());
   }
 
@@ -328,40 +344,40 @@ final class Ledger {
    */
   Loop.Work<Synced> checkpoint(long unneededPosition, boolean caughtUp) {
     long forgotten = state.keys().oldest() - 1;
-    List<Segment> dropped = new ArrayList<>(keys.trim(forgotten, 0));
+    List<FrameSegment> dropped = new ArrayList<>(keys.trim(forgotten, 0));
     dropped.addAll(ticks.trim(unneededPosition, settings.get(Setting.RETENTION_BYTES)));
     if (state.plan().hasStore()) {
       long old = ages.oldThrough(state.heartbeat().wallMillis());
       dropped.addAll(ticks.trim(Math.min(unneededPosition, old), 0));
     }
     ages.forgetBefore(ticks.start());
-    List<Segment> grown =
+    List<FrameSegment> grown =
         Stream.concat(
                 ticks.segments().stream().filter(each -> each.end() > synced.position()),
                 keys.segments().stream().filter(each -> each.end() > synced.ordinal()))
             .toList();
-    Checkpoint checkpoint = describe();
+    LogCheckpoint checkpoint = describe();
     boolean whole = ticks.holes().isEmpty();
     Synced next = new Synced(state.applied(), state.position(), state.ordinal(), checkpoint);
     return () -> {
       byte[] encoded = checkpoint.encode();
-      for (Segment segment : dropped) {
+      for (FrameSegment segment : dropped) {
         segment.close();
       }
-      for (Segment segment : grown) {
+      for (FrameSegment segment : grown) {
         try {
           segment.sync();
         } catch (SyncFailedException e) {
-          throw new Segment.DamagedException(segment.name(), e);
+          throw new FrameSegment.DamagedException(segment.name(), e);
         }
       }
       disk.syncNames();
-      disk.writeAtomically(Checkpoint.FILE, encoded, encoded.length);
+      disk.writeAtomically(LogCheckpoint.FILE, encoded, encoded.length);
       deleteTrimmed(checkpoint);
       if (caughtUp && whole) {
-        Spares.dropAll(disk);
+        FormerSegments.dropAll(disk);
       } else {
-        Spares.dropReplaced(disk, checkpoint);
+        FormerSegments.dropReplaced(disk, checkpoint);
       }
       return next;
     };
@@ -372,12 +388,12 @@ final class Ledger {
    * deletes them. It needs no room.
    */
   Loop.Work<Ledger> trim(long unneededPosition, long keepBytes) {
-    List<Segment> dropped =
+    List<FrameSegment> dropped =
         ticks.trim(Math.min(unneededPosition, synced.position() - 1), keepBytes);
     String first =
-        ticks.segments().isEmpty() ? Checkpoint.TICKS : ticks.segments().getFirst().name();
+        ticks.segments().isEmpty() ? LogCheckpoint.TICKS : ticks.segments().getFirst().name();
     return () -> {
-      for (Segment segment : dropped) {
+      for (FrameSegment segment : dropped) {
         segment.close();
       }
       Leftovers.deleteTicksBefore(disk, first);
@@ -386,11 +402,11 @@ final class Ledger {
   }
 
   /** Goes by name, so as to catch files that an earlier, failed checkpoint had unlisted too. */
-  private void deleteTrimmed(Checkpoint checkpoint) throws IOException {
+  private void deleteTrimmed(LogCheckpoint checkpoint) throws IOException {
     for (String name : disk.list()) {
       Series series = keys.owns(name) ? keys : ticks;
       boolean trimmed =
-          Checkpoint.isSegment(name)
+          LogCheckpoint.isSegment(name)
               && checkpoint.files().stream()
                   .filter(file -> series.owns(file.name()))
                   .findFirst()
@@ -403,7 +419,7 @@ final class Ledger {
   }
 
   /** How far a checkpoint reaches. */
-  record Synced(LogPoint point, long position, long ordinal, Checkpoint checkpoint) {}
+  record Synced(LogPoint point, long position, long ordinal, LogCheckpoint checkpoint) {}
 
   void synced(Synced next) {
     synced = next;
@@ -419,7 +435,7 @@ final class Ledger {
   }
 
   void close() throws IOException {
-    for (Segment segment : segments()) {
+    for (FrameSegment segment : segments()) {
       segment.close();
     }
   }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.DiskFile;
 import org.nearwatch.core.io.Loop;
-import org.nearwatch.log.Checkpoint.Listed;
+import org.nearwatch.log.LogCheckpoint.Listed;
 
 /** Deletes segments that a checkpoint would trim, for a node that has no room to wait for one. */
 final class Leftovers {
@@ -21,7 +21,7 @@ final class Leftovers {
    * the oldest ticks first. The disk's own checkpoint stays good for as long as its newest ticks
    * and its keys can be spared. Blocks.
    */
-  static void makeRoom(Disk disk, Checkpoint described, long bytes) throws IOException {
+  static void makeRoom(Disk disk, LogCheckpoint described, long bytes) throws IOException {
     long lacking = bytes - disk.freeBytes();
     List<String> ticks = new ArrayList<>();
     List<String> keys = new ArrayList<>();
@@ -30,7 +30,7 @@ final class Leftovers {
         try (DiskFile file = disk.open(name)) {
           lacking -= file.size();
         }
-        (name.startsWith(Checkpoint.TICKS) ? ticks : keys).add(name);
+        (name.startsWith(LogCheckpoint.TICKS) ? ticks : keys).add(name);
       }
     }
     deleteOldest(disk, ticks);
@@ -50,10 +50,10 @@ final class Leftovers {
       if (own != null) {
         var _ = own.call();
       } else {
-        deleteOldest(disk, endingBy(disk.list(), Checkpoint.TICKS, position));
+        deleteOldest(disk, endingBy(disk.list(), LogCheckpoint.TICKS, position));
       }
-      for (String mark : Spares.marks(disk)) {
-        for (String spare : endingBy(disk.list(), mark + Checkpoint.TICKS, position)) {
+      for (String mark : FormerSegments.marks(disk)) {
+        for (String spare : endingBy(disk.list(), mark + LogCheckpoint.TICKS, position)) {
           disk.delete(spare);
         }
       }
@@ -63,13 +63,13 @@ final class Leftovers {
 
   /** The segments of a series that another follows by this position. */
   private static List<String> endingBy(List<String> names, String series, long position) {
-    List<String> begun = before(names, series, series + Checkpoint.digits(position + 1));
+    List<String> begun = before(names, series, series + LogCheckpoint.digits(position + 1));
     return begun.subList(0, Math.max(0, begun.size() - 1));
   }
 
   /** Deletes the segments of ticks before this one. */
   static void deleteTicksBefore(Disk disk, String first) throws IOException {
-    deleteOldest(disk, before(disk.list(), Checkpoint.TICKS, first));
+    deleteOldest(disk, before(disk.list(), LogCheckpoint.TICKS, first));
   }
 
   /**
@@ -99,7 +99,7 @@ final class Leftovers {
   }
 
   /** A disk's checkpoint without the ticks that were trimmed after it was written. */
-  static Checkpoint unlist(Checkpoint own, List<String> names) {
+  static LogCheckpoint unlist(LogCheckpoint own, List<String> names) {
     String through =
         names.stream()
             .filter(Leftovers::isMark)
@@ -110,10 +110,11 @@ final class Leftovers {
         own.files().stream()
             .filter(
                 file ->
-                    !file.name().startsWith(Checkpoint.TICKS) || file.name().compareTo(through) > 0)
+                    !file.name().startsWith(LogCheckpoint.TICKS)
+                        || file.name().compareTo(through) > 0)
             .toList();
-    return left.stream().anyMatch(file -> file.name().startsWith(Checkpoint.TICKS))
-        ? new Checkpoint(own.version(), left, own.state())
+    return left.stream().anyMatch(file -> file.name().startsWith(LogCheckpoint.TICKS))
+        ? new LogCheckpoint(own.version(), left, own.state())
         : own;
   }
 
@@ -123,10 +124,10 @@ final class Leftovers {
         .toList();
   }
 
-  private static List<String> find(Disk disk, Checkpoint described) throws IOException {
+  private static List<String> find(Disk disk, LogCheckpoint described) throws IOException {
     List<String> names = disk.list();
     List<String> found = new ArrayList<>();
-    for (String series : List.of(Checkpoint.TICKS, Checkpoint.KEYS)) {
+    for (String series : List.of(LogCheckpoint.TICKS, LogCheckpoint.KEYS)) {
       String first =
           described.files().stream()
               .map(Listed::name)

@@ -94,7 +94,7 @@ public final class LogNode implements Node {
             this::needsSealKey,
             space,
             this::appliedPosition,
-            new Strain(env.loop(), board)::get,
+            new TickStrain(env.loop(), board)::get,
             shortfall);
     copies = new FetchServer(env, keeper, escrow, () -> consensus.leadingTerm() > 0);
     DetourServer.start(env.network(), peers);
@@ -346,7 +346,7 @@ public final class LogNode implements Node {
     }
 
     @Override
-    public void rehearse(Rehearsal.Entries entries, Consumer<FeedSpan> done) {
+    public void rehearse(FeedRehearsal.Entries entries, Consumer<FeedSpan> done) {
       keeper.rehearse(entries, done);
     }
 

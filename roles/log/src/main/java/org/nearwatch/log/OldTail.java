@@ -42,9 +42,9 @@ public final class OldTail {
    * @throws IOException if the folder must go back to 0.1.0 first
    */
   public static void requireReplayable(Disk disk, Entries entries) throws IOException {
-    Checkpoint checkpoint;
+    LogCheckpoint checkpoint;
     try {
-      checkpoint = Checkpoint.readOwn(disk);
+      checkpoint = LogCheckpoint.readOwn(disk);
     } catch (Ledger.FlawedException e) {
       // Its state will come from the other nodes.
       return;
@@ -90,14 +90,14 @@ public final class OldTail {
   }
 
   /** A lost or damaged file may have had any key. */
-  private static boolean mayHaveAny(Disk disk, Checkpoint checkpoint, LongSet keys)
+  private static boolean mayHaveAny(Disk disk, LogCheckpoint checkpoint, LongSet keys)
       throws IOException {
     LongSet unmet = new LongOpenHashSet(keys);
-    for (Checkpoint.Listed listed : checkpoint.filesOf(Checkpoint.KEYS)) {
+    for (LogCheckpoint.Listed listed : checkpoint.filesOf(LogCheckpoint.KEYS)) {
       if (!disk.list().contains(listed.name())) {
         return true;
       }
-      Segment segment = new Segment(disk, listed.name());
+      FrameSegment segment = new FrameSegment(disk, listed.name());
       try {
         segment.load(
             listed.length(),

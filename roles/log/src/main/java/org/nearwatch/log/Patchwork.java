@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.DiskFile;
 import org.nearwatch.core.io.Env;
-import org.nearwatch.log.Checkpoint.Listed;
 import org.nearwatch.log.FrameSearch.Wanted;
+import org.nearwatch.log.LogCheckpoint.Listed;
 
 /**
  * One attempt to write segments anew, each frame from the first node that has it sound, this one

@@ -10,7 +10,7 @@ import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.wire.MalformedException;
-import org.nearwatch.log.Checkpoint.Listed;
+import org.nearwatch.log.LogCheckpoint.Listed;
 
 /** One attempt to open a checkpoint's {@link Ledger}, mending the files that are not sound. */
 final class Salvage {
@@ -25,11 +25,15 @@ final class Salvage {
   private final Env env;
   private final Settings settings;
   private final List<Address> peers;
-  private final Checkpoint checkpoint;
+  private final LogCheckpoint checkpoint;
   private final Listener listener;
 
   Salvage(
-      Env env, Settings settings, List<Address> peers, Checkpoint checkpoint, Listener listener) {
+      Env env,
+      Settings settings,
+      List<Address> peers,
+      LogCheckpoint checkpoint,
+      Listener listener) {
     this.env = env;
     this.settings = settings;
     this.peers = peers;
@@ -105,7 +109,7 @@ final class Salvage {
     try {
       state = checkpoint.readState(settings, 0);
     } catch (MalformedException e) {
-      done.accept(new IOException(Checkpoint.FILE + " is damaged: " + e.getMessage(), e));
+      done.accept(new IOException(LogCheckpoint.FILE + " is damaged: " + e.getMessage(), e));
       return;
     }
     var _ = new Patchwork(env, new FrameSources(env, peers, state, ownFirst), files, done);

@@ -10,7 +10,7 @@ final class Series {
   private final Disk disk;
   private final String prefix;
   private final long segmentBytes;
-  private final List<Segment> segments = new ArrayList<>();
+  private final List<FrameSegment> segments = new ArrayList<>();
 
   Series(Disk disk, String prefix, long segmentBytes) {
     this.disk = disk;
@@ -22,7 +22,7 @@ final class Series {
     return name.startsWith(prefix);
   }
 
-  List<Segment> segments() {
+  List<FrameSegment> segments() {
     return segments;
   }
 
@@ -37,20 +37,20 @@ final class Series {
   }
 
   long bytes() {
-    return segments.stream().mapToLong(Segment::length).sum();
+    return segments.stream().mapToLong(FrameSegment::length).sum();
   }
 
   /** Takes in the next of a checkpoint's files, and says whether all of it is there and sound. */
-  boolean load(Checkpoint.Listed listed, Segment.Frames frames) throws IOException {
-    Segment segment = new Segment(disk, listed.name());
+  boolean load(LogCheckpoint.Listed listed, FrameSegment.Frames frames) throws IOException {
+    FrameSegment segment = new FrameSegment(disk, listed.name());
     segments.add(segment);
     segment.load(listed.length(), frames);
     return segment.length() == listed.length();
   }
 
   /** Takes in the next file unread, if it has the listed length, and says whether it did. */
-  boolean assume(Checkpoint.Listed listed, long end) throws IOException {
-    Segment segment = new Segment(disk, listed.name());
+  boolean assume(LogCheckpoint.Listed listed, long end) throws IOException {
+    FrameSegment segment = new FrameSegment(disk, listed.name());
     if (segment.assume(listed.start(), end, listed.length())) {
       return segments.add(segment);
     }
@@ -63,19 +63,19 @@ final class Series {
   }
 
   long unwrittenBytes() {
-    return segments.stream().mapToLong(Segment::unwrittenBytes).sum();
+    return segments.stream().mapToLong(FrameSegment::unwrittenBytes).sum();
   }
 
   /** Adds a frame, with no use of the disk. One that is to be {@code apart} begins a segment. */
   void add(long start, long end, byte[] payload, int length, boolean apart) {
     if (apart || segments.isEmpty() || segments.getLast().length() >= segmentBytes) {
-      segments.add(new Segment(disk, prefix + Checkpoint.digits(start)));
+      segments.add(new FrameSegment(disk, prefix + LogCheckpoint.digits(start)));
     }
     segments.getLast().append(start, end, payload, length);
   }
 
   /** The segment of the first frame to end past {@code after}, which must be less than the end. */
-  Segment segmentAfter(long after) {
+  FrameSegment segmentAfter(long after) {
     int index = segments.size() - 1;
     while (index > 0 && segments.get(index - 1).end() > after) {
       index--;
@@ -92,8 +92,8 @@ final class Series {
    * Unlists the segments that end by {@code through}, but for the last and for enough to hold
    * {@code keepBytes}. The caller deletes them.
    */
-  List<Segment> trim(long through, long keepBytes) {
-    List<Segment> dropped = new ArrayList<>();
+  List<FrameSegment> trim(long through, long keepBytes) {
+    List<FrameSegment> dropped = new ArrayList<>();
     long left = bytes();
     while (segments.size() > 1
         && segments.getFirst().end() <= through

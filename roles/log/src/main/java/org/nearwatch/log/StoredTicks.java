@@ -28,7 +28,7 @@ final class StoredTicks implements TickSource {
   /** Where each series ended when its round began. A round that followed the end would not end. */
   private final long[] roundEnds = new long[2];
 
-  private final Map<Segment, List<Runnable>> checking = new HashMap<>();
+  private final Map<FrameSegment, List<Runnable>> checking = new HashMap<>();
   private int scrubTurn;
   private boolean scrubbing;
 
@@ -72,7 +72,7 @@ final class StoredTicks implements TickSource {
       done.accept(List.of());
       return;
     }
-    Segment segment = ledger.ticks().segmentAfter(after);
+    FrameSegment segment = ledger.ticks().segmentAfter(after);
     if (!segment.isChecked()) {
       check(
           ledger,
@@ -91,7 +91,7 @@ final class StoredTicks implements TickSource {
       return;
     }
     long through = position();
-    Segment.Range range = segment.rangeAfter(after, maxBytes);
+    FrameSegment.Range range = segment.rangeAfter(after, maxBytes);
     loop.offload(
         () -> {
           List<Tick> ticks = new ArrayList<>();
@@ -111,7 +111,7 @@ final class StoredTicks implements TickSource {
   }
 
   /** Reads through a segment that was taken on trust, once for all who ask meanwhile. */
-  private void check(Ledger ledger, Segment segment, Runnable then) {
+  private void check(Ledger ledger, FrameSegment segment, Runnable then) {
     List<Runnable> waiting = checking.computeIfAbsent(segment, _ -> new ArrayList<>());
     waiting.add(then);
     if (waiting.size() == 1) {
@@ -147,7 +147,7 @@ final class StoredTicks implements TickSource {
       return;
     }
     scrubbed[turn] = Math.max(scrubbed[turn], series.start());
-    Segment segment = series.segmentAfter(scrubbed[turn]);
+    FrameSegment segment = series.segmentAfter(scrubbed[turn]);
     Hole hole = segment.holeAfter(scrubbed[turn]);
     if (hole != null) {
       scrubbed[turn] = hole.end();
@@ -159,7 +159,7 @@ final class StoredTicks implements TickSource {
       check(ledger, segment, () -> scrubbing = false);
       return;
     }
-    Segment.Range range = segment.rangeAfter(scrubbed[turn], SCRUB_BYTES);
+    FrameSegment.Range range = segment.rangeAfter(scrubbed[turn], SCRUB_BYTES);
     loop.offload(
         () -> {
           long[] reached = {0};

@@ -71,7 +71,7 @@ final class TickLength {
    * The mean length of a tick, which is no less than a commit takes. So slow disks, far zones and
    * machines that are short of cores all get long ticks.
    *
-   * @param strain the readers' {@link Strain}
+   * @param strain the readers' {@link TickStrain}
    */
   long millis(double strain) {
     double load = Math.max(recentBytes / RATE_MILLIS / BUSY_BYTES_A_MILLI, strain);

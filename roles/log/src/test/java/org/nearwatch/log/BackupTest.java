@@ -81,7 +81,7 @@ class BackupTest {
     FeedBackup second = new FeedBackup(other, log.addresses());
     for (Address follower : log.addresses()) {
       if (!follower.equals(log.awaitReady().address())) {
-        world.node(follower).disk().flipBit(Checkpoint.KEYS + "0".repeat(16), 50, 3);
+        world.node(follower).disk().flipBit(LogCheckpoint.KEYS + "0".repeat(16), 50, 3);
       }
     }
     for (int round = 0; round < 10 && second.extent() == null; round++) {
@@ -132,7 +132,7 @@ class BackupTest {
   }
 
   private Ledger restore() throws IOException {
-    Checkpoint checkpoint = Checkpoint.decode(env.disk().readAll(Checkpoint.FILE));
+    LogCheckpoint checkpoint = LogCheckpoint.decode(env.disk().readAll(LogCheckpoint.FILE));
     return Ledger.open(env.disk(), Settings.DEFAULTS, 0, checkpoint);
   }
 

@@ -56,7 +56,7 @@ class BadInputTest {
 
   private static List<Message> soundMessages(int round) {
     WireWriter piece = new WireWriter().u8(FetchServer.Request.READ.ordinal());
-    piece.string(Checkpoint.TICKS + "0".repeat(16)).varint(0).varint(10);
+    piece.string(LogCheckpoint.TICKS + "0".repeat(16)).varint(0).varint(10);
     return List.of(
         request(round, Samples.postRecord("body")),
         request(round, Samples.subscribe("key", 7).record()),

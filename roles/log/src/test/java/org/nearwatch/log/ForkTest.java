@@ -26,7 +26,7 @@ import org.nearwatch.testkit.SimWorld;
 
 /** A log node that makes something else of the log than the others do, or whose sync fails. */
 class ForkTest {
-  private static final String TICKS = Checkpoint.TICKS + "0".repeat(16);
+  private static final String TICKS = LogCheckpoint.TICKS + "0".repeat(16);
 
   private final SimWorld world = new SimWorld(5);
   private final SimLog log = new SimLog(world, Settings.DEFAULTS);
@@ -172,7 +172,7 @@ class ForkTest {
     NodeSpec victim = followers.getFirst();
     log.append(posts("a", 3));
     world.runFor(1500);
-    machine(victim).disk().failNextSync(Checkpoint.TICKS);
+    machine(victim).disk().failNextSync(LogCheckpoint.TICKS);
     log.append(posts("b", 3));
     world.runFor(1500);
     log.append(posts("c", 3));

@@ -19,7 +19,7 @@ public final class Forks {
   public static boolean listsKeys(Path checkpoint) {
     try {
       return Files.exists(checkpoint)
-          && !Checkpoint.decode(Files.readAllBytes(checkpoint)).files().isEmpty();
+          && !LogCheckpoint.decode(Files.readAllBytes(checkpoint)).files().isEmpty();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -29,7 +29,7 @@ public final class Forks {
   public static long checkpointedPosition(Path checkpoint) {
     try {
       return Files.exists(checkpoint)
-          ? Checkpoint.decode(Files.readAllBytes(checkpoint))
+          ? LogCheckpoint.decode(Files.readAllBytes(checkpoint))
               .readState(Settings.DEFAULTS, 0)
               .position()
           : 0;
@@ -71,13 +71,13 @@ public final class Forks {
    */
   public static long forgetRetryKeys(Disk disk) {
     try {
-      Checkpoint sound = Checkpoint.decode(disk.readAll(Checkpoint.FILE));
+      LogCheckpoint sound = LogCheckpoint.decode(disk.readAll(LogCheckpoint.FILE));
       FeedState state = sound.readState(Settings.DEFAULTS, 0);
       state.keys().forgetBefore(state.ordinal() + 1);
       WireWriter out = new WireWriter();
       state.write(out);
-      byte[] spoilt = new Checkpoint(sound.files(), out.toBytes()).encode();
-      disk.writeAtomically(Checkpoint.FILE, spoilt, spoilt.length);
+      byte[] spoilt = new LogCheckpoint(sound.files(), out.toBytes()).encode();
+      disk.writeAtomically(LogCheckpoint.FILE, spoilt, spoilt.length);
       return state.ordinal();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -301,7 +301,7 @@ class KeepingTest {
   @Test
   void rotInAnyFileIsMendedAtStartOrWhenFirstRead() {
     long end = write(4000);
-    for (String prefix : List.of(Checkpoint.FILE, Checkpoint.KEYS, Checkpoint.TICKS)) {
+    for (String prefix : List.of(LogCheckpoint.FILE, LogCheckpoint.KEYS, LogCheckpoint.TICKS)) {
       machine.kill();
       machine.disk().flipBit(firstFile(prefix), 50, 3);
       log.start(victim);
@@ -318,7 +318,7 @@ class KeepingTest {
   @Test
   void rotThatNobodyReadsIsFoundAndMendedWhileRunning() throws IOException {
     write(4000);
-    String name = firstFile(Checkpoint.KEYS);
+    String name = firstFile(LogCheckpoint.KEYS);
     byte[] sound = machine.disk().readAll(name);
     machine.disk().flipBit(name, 50, 3);
     world.runFor(30_000);
@@ -332,7 +332,7 @@ class KeepingTest {
     write(4000);
     machine.kill();
     String name =
-        machine.disk().list().stream().filter(Checkpoint::isSegment).toList().reversed().get(3);
+        machine.disk().list().stream().filter(LogCheckpoint::isSegment).toList().reversed().get(3);
     byte[] sound = machine.disk().readAll(name);
     machine.disk().flipBit(name, 50, 3);
     log.start(victim);
@@ -340,7 +340,7 @@ class KeepingTest {
     assertThat(log.figure(victim, "feed_damaged_files_total")).isZero();
 
     world.runFor(30_000);
-    assertThat(name).startsWith(Checkpoint.TICKS);
+    assertThat(name).startsWith(LogCheckpoint.TICKS);
     assertThat(machine.disk().readAll(name)).isEqualTo(sound);
     assertThat(log.node(victim).isReady()).isTrue();
   }
@@ -350,11 +350,11 @@ class KeepingTest {
     machine.kill();
     WireWriter later = new Format("feed-checkpoint", 4).write(new WireWriter());
     later.i32(Bytes.checksum(later.array(), 0, later.size()));
-    machine.disk().writeAtomically(Checkpoint.FILE, later.array(), later.size());
+    machine.disk().writeAtomically(LogCheckpoint.FILE, later.array(), later.size());
     log.start(victim);
 
     assertThatThrownBy(() -> world.runFor(1000)).hasMessageContaining("feed-checkpoint version 4");
-    assertThat(machine.disk().readAll(Checkpoint.FILE)).isEqualTo(later.toBytes());
+    assertThat(machine.disk().readAll(LogCheckpoint.FILE)).isEqualTo(later.toBytes());
   }
 
   @Test

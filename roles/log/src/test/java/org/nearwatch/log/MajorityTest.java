@@ -79,7 +79,7 @@ class MajorityTest {
     world.runFor(135_000);
     log.specs().forEach(node -> machine(node).kill());
     for (NodeSpec node : followers.subList(0, 3)) {
-      machine(node).disk().flipBit(Checkpoint.FILE, 30, 3);
+      machine(node).disk().flipBit(LogCheckpoint.FILE, 30, 3);
     }
     log.specs().forEach(log::start);
 

@@ -50,7 +50,7 @@ class OldTailTest implements FeedState.Effects {
 
     check();
     verdicts.clear();
-    ledger = Ledger.open(disk, settings(window), 0, Checkpoint.readOwn(disk));
+    ledger = Ledger.open(disk, settings(window), 0, LogCheckpoint.readOwn(disk));
     log.subList(covered, log.size()).forEach(this::apply);
     assertThat(verdicts.toBytes()).isNotEmpty().isEqualTo(answered);
   }
@@ -74,7 +74,7 @@ class OldTailTest implements FeedState.Effects {
 
   @Test
   void damagedKeysMatterOnlyIfWritesFollowTheCheckpoint() throws IOException {
-    disk.flipBit(Checkpoint.readOwn(disk).filesOf(Checkpoint.KEYS).getLast().name(), 50, 3);
+    disk.flipBit(LogCheckpoint.readOwn(disk).filesOf(LogCheckpoint.KEYS).getLast().name(), 50, 3);
     check();
     write(posts("new", 1));
     assertThatThrownBy(this::check).hasMessageContaining("may be a retry");
@@ -101,14 +101,14 @@ class OldTailTest implements FeedState.Effects {
 
   /** Its state lacks the rules, the oldest key, two checksums and the trail. */
   private void checkpointAsTheOldRelease() throws IOException {
-    Checkpoint now = ledger.checkpoint(0, /* caughtUp= */ true).call().checkpoint();
+    LogCheckpoint now = ledger.checkpoint(0, /* caughtUp= */ true).call().checkpoint();
     WireReader in = new WireReader(now.state());
     var _ = Rules.read(in);
     in.varlong();
     in.skip(2 * Integer.BYTES + Long.BYTES);
     byte[] state = Arrays.copyOfRange(now.state(), in.offset(), now.state().length);
-    byte[] old = new Checkpoint(1, now.files(), state).encode();
-    disk.writeAtomically(Checkpoint.FILE, old, old.length);
+    byte[] old = new LogCheckpoint(1, now.files(), state).encode();
+    disk.writeAtomically(LogCheckpoint.FILE, old, old.length);
   }
 
   private static Settings settings(int window) {

@@ -21,8 +21,8 @@ import org.nearwatch.testkit.SimWorld;
 
 /** Damage to the feed's files, after the consensus log has dropped the entries that made them. */
 class RotTest {
-  private static final String TICKS = Checkpoint.TICKS + "0".repeat(16);
-  private static final String KEYS = Checkpoint.KEYS + "0".repeat(16);
+  private static final String TICKS = LogCheckpoint.TICKS + "0".repeat(16);
+  private static final String KEYS = LogCheckpoint.KEYS + "0".repeat(16);
 
   private final SimWorld world = new SimWorld(3);
   private final SimLog log = new SimLog(world, Settings.DEFAULTS);
@@ -34,7 +34,7 @@ class RotTest {
   private byte[] sound;
 
   @ParameterizedTest
-  @ValueSource(strings = {Checkpoint.TICKS, Checkpoint.KEYS})
+  @ValueSource(strings = {LogCheckpoint.TICKS, LogCheckpoint.KEYS})
   void threeDamagedNodesMendEachOtherAtAStartOfAll(String series) throws IOException {
     String name = series + "0".repeat(16);
     fill(name);
@@ -143,7 +143,7 @@ class RotTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {Checkpoint.TICKS, Checkpoint.KEYS})
+  @ValueSource(strings = {LogCheckpoint.TICKS, LogCheckpoint.KEYS})
   void aNodeThatRejoinsKeepsTheOnlySoundFrameThroughACrash(String series) throws IOException {
     String name = series + "0".repeat(16);
     fill(name);
@@ -209,7 +209,7 @@ class RotTest {
     log.specs().forEach(node -> machine(node).cutPower());
     String second =
         machine(odd).disk().list().stream()
-            .filter(name -> name.startsWith(Checkpoint.KEYS))
+            .filter(name -> name.startsWith(LogCheckpoint.KEYS))
             .toList()
             .get(1);
     machine(odd).disk().flipBit(second, 50, 3);
@@ -229,7 +229,7 @@ class RotTest {
     fill(TICKS);
     for (NodeSpec node : log.specs()) {
       machine(node).cutPower();
-      machine(node).disk().failReads(Checkpoint.FILE);
+      machine(node).disk().failReads(LogCheckpoint.FILE);
       log.start(node);
     }
     world.runFor(10_000);
@@ -278,7 +278,7 @@ class RotTest {
   void anUnreadableCheckpointIsReplaced() throws IOException {
     fill(TICKS);
     machine(leader).cutPower();
-    machine(leader).disk().spoilSector(Checkpoint.FILE, 0);
+    machine(leader).disk().spoilSector(LogCheckpoint.FILE, 0);
     log.start(leader);
 
     assertWhole(TICKS);
@@ -287,7 +287,7 @@ class RotTest {
   @Test
   void syncsThatFailOnAllThreeAtOnceAreMadeGoodFromTheConsensusLog() throws IOException {
     fill(TICKS);
-    log.specs().forEach(node -> machine(node).disk().failNextSync(Checkpoint.TICKS));
+    log.specs().forEach(node -> machine(node).disk().failNextSync(LogCheckpoint.TICKS));
     end = log.append(posts("unsynced", 3)).getLast().position();
     awaitDamageSeenBy(log.specs());
 

@@ -136,7 +136,7 @@ class RulesTest {
 
     void restart(int window) throws IOException {
       ledger.checkpoint(0, /* caughtUp= */ true).call();
-      Checkpoint stored = Checkpoint.decode(disk.readAll(Checkpoint.FILE));
+      LogCheckpoint stored = LogCheckpoint.decode(disk.readAll(LogCheckpoint.FILE));
       ledger = Ledger.open(disk, settings(window), window, stored);
     }
 

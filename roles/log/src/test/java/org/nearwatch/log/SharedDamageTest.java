@@ -52,7 +52,7 @@ class SharedDamageTest {
         kept.writeAtomically(name.replaceFirst("spare-\\d+-", ""), data, data.length);
       }
     }
-    FeedState sound = Ledger.open(kept, Settings.DEFAULTS, 0, Checkpoint.readOwn(kept)).state();
+    FeedState sound = Ledger.open(kept, Settings.DEFAULTS, 0, LogCheckpoint.readOwn(kept)).state();
     assertThat(sound.position()).isEqualTo(3);
     assertThat(sound.keys().oldest()).as("the oldest retry key").isLessThanOrEqualTo(1);
   }
@@ -164,7 +164,7 @@ class SharedDamageTest {
 
   @Test
   void aTickThatNobodyHasStopsNoWrite() {
-    rotOnAll(Checkpoint.TICKS);
+    rotOnAll(LogCheckpoint.TICKS);
 
     assertThat(log.append(posts("b", 1))).allMatch(Outcome::isInFeed);
   }
@@ -174,7 +174,7 @@ class SharedDamageTest {
       value = "the log stays down while one frame of retry keys is damaged on all of its disks",
       failsWith = "did not: Outcome[status=UNKNOWN")
   void retryKeysThatNobodyHasStopNoWrite() {
-    rotOnAll(Checkpoint.KEYS);
+    rotOnAll(LogCheckpoint.KEYS);
 
     assertThat(log.append(posts("b", 1))).allMatch(Outcome::isInFeed);
   }

@@ -27,8 +27,8 @@ import org.nearwatch.core.record.Records;
 import org.nearwatch.delivery.server.DeliveryServer;
 import org.nearwatch.engine.Crew;
 import org.nearwatch.engine.Engine;
-import org.nearwatch.engine.Match;
 import org.nearwatch.engine.Picks;
+import org.nearwatch.engine.RankedMatch;
 import org.nearwatch.feed.FeedWriter;
 import org.nearwatch.matcher.copy.Copies;
 import org.nearwatch.matcher.copy.Copy;
@@ -38,7 +38,7 @@ import org.nearwatch.matcher.disk.BodyStore;
 import org.nearwatch.matcher.disk.FeedMark;
 import org.nearwatch.matcher.disk.Storage;
 import org.nearwatch.matcher.disk.Tips;
-import org.nearwatch.matcher.mending.Mender;
+import org.nearwatch.matcher.mending.BodyMender;
 import org.nearwatch.matcher.refill.Borrower;
 import org.nearwatch.matcher.refill.LongPosts;
 import org.nearwatch.matcher.refill.Refiller;
@@ -80,7 +80,7 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   private final Loop loop;
   private final Crew crew;
   private final BodyStore bodies;
-  private final Mender mender;
+  private final BodyMender mender;
   private final StoreClient store;
   private final Borrower borrower;
   private final LongPosts longPosts;
@@ -152,7 +152,8 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     bodies.limitFilesTo(room.heap().fileBytes());
     routes = new RouteClient(env, cluster, this);
     store = new StoreClient(env, STORE_PATIENCE_MILLIS);
-    mender = new Mender(env, cluster.logAddresses(), store, self, storage, copies, this::isHeld);
+    mender =
+        new BodyMender(env, cluster.logAddresses(), store, self, storage, copies, this::isHeld);
     longPosts = new LongPosts(room.heap().recentPostBytes());
     borrower = new Borrower(loop, store, mender, bodies, longPosts);
     stock = new Stock(loop, store, bodies, this::mayStock);
@@ -330,7 +331,7 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   }
 
   private void storeBody(RecordBatch batch, int i, byte[] data, int from, int length) {
-    if (batch.shard(i) == Match.NO_SHARD) {
+    if (batch.shard(i) == RankedMatch.NO_SHARD) {
       bodies.put(batch.position(i), data, from, length);
     } else {
       longPosts.put(batch.position(i), data, from, length);
@@ -482,7 +483,7 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     return stock;
   }
 
-  Mender mender() {
+  BodyMender mender() {
     return mender;
   }
 

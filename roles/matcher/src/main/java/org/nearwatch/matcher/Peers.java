@@ -9,14 +9,14 @@ import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.matcher.copy.Copies;
 import org.nearwatch.matcher.copy.Copy;
-import org.nearwatch.matcher.disk.Checkpoint;
-import org.nearwatch.matcher.disk.Snapshot;
-import org.nearwatch.matcher.mending.Mender;
+import org.nearwatch.matcher.disk.CopySnapshot;
+import org.nearwatch.matcher.disk.GroupCheckpoint;
+import org.nearwatch.matcher.mending.BodyMender;
 import org.nearwatch.matcher.storeless.Remnants;
 import org.nearwatch.matcher.transfer.TransferServer;
 
 /** What this matcher tells other matchers about its copies. */
-record Peers(String self, Copies copies, Mender mender, Reconciler reconciler)
+record Peers(String self, Copies copies, BodyMender mender, Reconciler reconciler)
     implements TransferServer.Source {
 
   @Override
@@ -25,7 +25,7 @@ record Peers(String self, Copies copies, Mender mender, Reconciler reconciler)
   }
 
   @Override
-  public @Nullable Snapshot snapshot(int group, long leastPosition) {
+  public @Nullable CopySnapshot snapshot(int group, long leastPosition) {
     Copy whole = copies.get(group);
     Copy copy =
         whole != null && whole.isRunning() && whole.offered ? whole : copies.halfFrom(group);
@@ -35,9 +35,9 @@ record Peers(String self, Copies copies, Mender mender, Reconciler reconciler)
   }
 
   @Override
-  public void remnant(int group, long position, Consumer<@Nullable Snapshot> done) {
+  public void remnant(int group, long position, Consumer<@Nullable CopySnapshot> done) {
     Remnants remnants = reconciler.remnants();
-    Checkpoint found = reconciler.hasPlan() ? remnants.find(group, position) : null;
+    GroupCheckpoint found = reconciler.hasPlan() ? remnants.find(group, position) : null;
     if (found == null) {
       done.accept(null);
       return;
@@ -47,7 +47,8 @@ record Peers(String self, Copies copies, Mender mender, Reconciler reconciler)
         in -> Arrays.copyOfRange(in.array(), in.offset(), in.offset() + in.remaining()),
         state -> {
           long[] bodies = found.bodies().toArray();
-          done.accept(new Snapshot(group, position, 0, found.point(), state, state.length, bodies));
+          done.accept(
+              new CopySnapshot(group, position, 0, found.point(), state, state.length, bodies));
         },
         () -> done.accept(null));
   }

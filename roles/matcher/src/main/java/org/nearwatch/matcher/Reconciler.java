@@ -17,8 +17,8 @@ import org.nearwatch.engine.Engine;
 import org.nearwatch.matcher.copy.Copies;
 import org.nearwatch.matcher.copy.Copy;
 import org.nearwatch.matcher.copy.Forebears;
-import org.nearwatch.matcher.disk.Checkpoint;
 import org.nearwatch.matcher.disk.Claims;
+import org.nearwatch.matcher.disk.GroupCheckpoint;
 import org.nearwatch.matcher.disk.Storage;
 import org.nearwatch.matcher.rebuild.Rebuilder;
 import org.nearwatch.matcher.storeless.RemnantFetcher;
@@ -338,7 +338,7 @@ public final class Reconciler implements GroupFetcher.Listener, Handover.Listene
   }
 
   @Override
-  public void onFetched(Engine engine, Checkpoint checkpoint) {
+  public void onFetched(Engine engine, GroupCheckpoint checkpoint) {
     Copy present = copies.get(checkpoint.group());
     boolean relieves =
         present != null && matching.isOverdue(present) && checkpoint.position() >= present.position;

@@ -15,8 +15,8 @@ import org.nearwatch.core.plan.Rescue;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.wire.WireReader;
-import org.nearwatch.delivery.Post;
 import org.nearwatch.delivery.ReadOutcome;
+import org.nearwatch.delivery.SharedPost;
 import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimDisk;
 
@@ -185,7 +185,7 @@ class DamageTest {
   private long oldestPostInAResult() {
     return cluster.read("m1", cluster.history.standing()).values().stream()
         .flatMap(outcome -> ((ReadOutcome.Found) outcome).matches().stream())
-        .mapToLong(Post::position)
+        .mapToLong(SharedPost::position)
         .min()
         .orElseThrow();
   }

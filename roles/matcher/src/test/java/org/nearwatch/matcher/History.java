@@ -16,7 +16,7 @@ import java.util.random.RandomGenerator;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
-import org.nearwatch.delivery.Post;
+import org.nearwatch.delivery.SharedPost;
 import org.nearwatch.feed.FeedWriter;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
@@ -171,7 +171,7 @@ final class History {
   }
 
   /** Call it only while no write is pending. */
-  void assertExact(SubscriptionKey key, long position, List<Post> matches) {
+  void assertExact(SubscriptionKey key, long position, List<SharedPost> matches) {
     Wish wish = wishes.get(key);
     List<Listing> nearest =
         posts.subMap(key.position(), false, position, true).values().stream()
@@ -181,7 +181,7 @@ final class History {
                     post -> Sphere.rank(key.latE7(), key.lonE7(), post.latE7(), post.lonE7())))
             .limit(wish.k())
             .toList();
-    assertThat(matches.stream().map(Post::position).toList())
+    assertThat(matches.stream().map(SharedPost::position).toList())
         .as("the result of %s at %d", key, position)
         .isEqualTo(nearest.stream().map(Listing::position).toList());
     for (int i = 0; i < nearest.size(); i++) {

@@ -8,11 +8,11 @@ import java.util.List;
 import java.util.Set;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.delivery.EventSink;
-import org.nearwatch.delivery.Post;
+import org.nearwatch.delivery.SharedPost;
 
 /** One stream of standing subscriptions. It keeps each result until the history can judge it. */
 final class Watcher implements EventSink {
-  private record Event(SubscriptionKey key, long position, List<Post> matches) {}
+  private record Event(SubscriptionKey key, long position, List<SharedPost> matches) {}
 
   private final List<SubscriptionKey> keys;
   private final List<Event> unchecked = new ArrayList<>();
@@ -48,7 +48,7 @@ final class Watcher implements EventSink {
   }
 
   @Override
-  public void result(int index, long at, long[] order, List<Post> matches) {
+  public void result(int index, long at, long[] order, List<SharedPost> matches) {
     rise(at);
     latest[index] = new Event(keys.get(index), at, List.copyOf(matches));
     unchecked.add(latest[index]);

@@ -15,8 +15,8 @@ import org.nearwatch.core.plan.Split;
 import org.nearwatch.core.plan.Step;
 
 /**
- * Sorts by location what {@link Closing} has put into the {@link Annex}, at the {@link Pace} that
- * watchers can bear.
+ * Sorts by location what {@link Closing} has put into the {@link Annex}, at the {@link SortingPace}
+ * that watchers can bear.
  *
  * <p>A lane that holds several towns is sent the posts of all that lies between them, and so is
  * every other lane. So the annex's first tree is taken as the <em>pattern</em>, and every group
@@ -53,13 +53,13 @@ final class Annexing {
     Annex annex = layout.plan.annex();
     boolean due = closing.isDue(layout, now);
     if (annex != null && !isSorted(annex)) {
-      sort(layout, annex, new Pace(layout));
+      sort(layout, annex, new SortingPace(layout));
     } else {
       closing.run(layout, due);
     }
   }
 
-  private void sort(Layout layout, Annex annex, Pace pace) {
+  private void sort(Layout layout, Annex annex, SortingPace pace) {
     Map<Integer, PlannedGroup> byId = new HashMap<>();
     layout.groups.forEach(group -> byId.put(group.id(), group));
     Branch pattern = pattern(annex.tree());
@@ -99,7 +99,7 @@ final class Annexing {
   }
 
   /** One round for the guests at one branch, after its own group if it is a leaf. */
-  private void settle(Layout layout, Branch at, List<PlannedGroup> waiting, Pace pace) {
+  private void settle(Layout layout, Branch at, List<PlannedGroup> waiting, SortingPace pace) {
     List<PlannedGroup> alone = new ArrayList<>();
     boolean paired = false;
     while (!waiting.isEmpty()) {
@@ -129,8 +129,8 @@ final class Annexing {
         && one.watched() + (one.guest ? other.watched() : 0) <= layout.rules.mostWatched();
   }
 
-  private void join(Layout layout, PlannedGroup one, PlannedGroup other, Pace pace) {
-    if (!Pace.isReady(one) || !Pace.isReady(other)) {
+  private void join(Layout layout, PlannedGroup one, PlannedGroup other, SortingPace pace) {
+    if (!SortingPace.isReady(one) || !SortingPace.isReady(other)) {
       return;
     }
     if (Merging.areTogether(one, other)) {
@@ -146,7 +146,8 @@ final class Annexing {
     }
   }
 
-  private static boolean gather(Layout layout, PlannedGroup guest, PlannedGroup host, Pace pace) {
+  private static boolean gather(
+      Layout layout, PlannedGroup guest, PlannedGroup host, SortingPace pace) {
     String reason = "to merge with what other lanes were dealt from the same area";
     return pace.move(guest, () -> Merging.gather(layout, guest, host, reason));
   }
@@ -158,8 +159,8 @@ final class Annexing {
         .orElse(0);
   }
 
-  private void cut(Layout layout, PlannedGroup guest, Branch at, Pace pace) {
-    if (Pace.isReady(guest) && pace.pause(List.of(guest))) {
+  private void cut(Layout layout, PlannedGroup guest, Branch at, SortingPace pace) {
+    if (SortingPace.isReady(guest) && pace.pause(List.of(guest))) {
       Branch into = copy(at, LEVELS, layout);
       List<Integer> children = into.groups();
       double share = 1.0 / children.size();

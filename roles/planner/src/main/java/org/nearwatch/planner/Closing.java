@@ -8,14 +8,14 @@ import org.nearwatch.core.plan.Annex;
 import org.nearwatch.core.plan.Branch;
 import org.nearwatch.core.plan.Split;
 import org.nearwatch.core.plan.Step;
-import org.nearwatch.placement.cost.Cause;
+import org.nearwatch.placement.cost.CostCause;
 
 /**
  * Empties the lanes into the {@link Annex}, once they have stopped growing and if they cost
  * something. One crowd costs next to nothing where it is, since its radii soon shrink to its town.
  *
- * <p>Each group's past is split from its future, all at one position but at the {@link Pace} that
- * watchers can bear. The first of those splits tells a planner that takes over to go on.
+ * <p>Each group's past is split from its future, all at one position but at the {@link SortingPace}
+ * that watchers can bear. The first of those splits tells a planner that takes over to go on.
  */
 final class Closing {
   /**
@@ -43,7 +43,7 @@ final class Closing {
     return now - dueSince >= layout.rules.coldMillis() / 2
         && receipts(lanes) >= HARMLESS * receipts(layout.groups)
         && dealt > Math.min(Splitting.SMALL, layout.rules.largestGroup() / 4)
-        && lanes.stream().allMatch(Pace::isReady);
+        && lanes.stream().allMatch(SortingPace::isReady);
   }
 
   private static List<PlannedGroup> inLanes(Layout layout) {
@@ -51,7 +51,9 @@ final class Closing {
   }
 
   private static double receipts(List<PlannedGroup> groups) {
-    return groups.stream().mapToDouble(group -> group.estimate.forecast().get(Cause.RECEIPT)).sum();
+    return groups.stream()
+        .mapToDouble(group -> group.estimate.forecast().get(CostCause.RECEIPT))
+        .sum();
   }
 
   void run(Layout layout, boolean due) {
@@ -73,9 +75,9 @@ final class Closing {
       layout.steps.add(new Step.CloseLanes(split.position()));
       return;
     }
-    Pace pace = new Pace(layout);
+    SortingPace pace = new SortingPace(layout);
     for (PlannedGroup group : left) {
-      if (layout.hasRoomForSteps() && Pace.isReady(group) && pace.pause(List.of(group))) {
+      if (layout.hasRoomForSteps() && SortingPace.isReady(group) && pace.pause(List.of(group))) {
         part(layout, group, split);
       }
     }

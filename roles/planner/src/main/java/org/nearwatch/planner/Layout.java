@@ -18,7 +18,7 @@ import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Split;
 import org.nearwatch.core.plan.Spread;
 import org.nearwatch.core.plan.Step;
-import org.nearwatch.placement.cost.Cause;
+import org.nearwatch.placement.cost.CostCause;
 import org.nearwatch.placement.cost.CostModel;
 import org.nearwatch.placement.cost.Work;
 import org.nearwatch.placement.meter.LoadReport;
@@ -42,7 +42,7 @@ final class Layout {
   private static final double REACH = 2.5;
 
   final Plan plan;
-  final Rules rules;
+  final PlannerRules rules;
   final Moves moves;
   final List<PlannedMatcher> matchers = new ArrayList<>();
   final List<PlannedGroup> groups = new ArrayList<>();
@@ -109,7 +109,7 @@ final class Layout {
 
   Layout(
       Plan plan,
-      Rules rules,
+      PlannerRules rules,
       LoadBook book,
       Liveness liveness,
       NodeLag lag,
@@ -139,7 +139,7 @@ final class Layout {
     weigh();
     meanLoad = matchers.stream().mapToDouble(matcher -> matcher.load).sum() / working;
     idle =
-        groups.stream().mapToDouble(group -> group.estimate.forecast().get(Cause.PROBE)).sum()
+        groups.stream().mapToDouble(group -> group.estimate.forecast().get(CostCause.PROBE)).sum()
             < working;
     machines.share(workingMatchers(), meanLoad, idle);
     matchers.stream().filter(PlannedMatcher::isUsable).forEach(lightestFirst::add);
@@ -285,7 +285,8 @@ final class Layout {
   }
 
   private double receiptLoad(PlannedGroup group) {
-    return group.estimate.forecast().get(Cause.RECEIPT) * book.model().seconds(Cause.RECEIPT);
+    return group.estimate.forecast().get(CostCause.RECEIPT)
+        * book.model().seconds(CostCause.RECEIPT);
   }
 
   /**

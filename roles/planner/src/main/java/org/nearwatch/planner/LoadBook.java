@@ -6,7 +6,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Plan;
-import org.nearwatch.placement.cost.Cause;
+import org.nearwatch.placement.cost.CostCause;
 import org.nearwatch.placement.cost.CostFit;
 import org.nearwatch.placement.cost.CostModel;
 import org.nearwatch.placement.cost.Work;
@@ -36,14 +36,14 @@ final class LoadBook {
 
     /** A guess at a piece that has these shares of the load and of the size. */
     Estimate part(double ofLoad, double ofSize) {
-      Work work = forecast.times(ofLoad).set(Cause.COPY, 1);
+      Work work = forecast.times(ofLoad).set(CostCause.COPY, 1);
       return new Estimate(
           work, noise, (int) (size * ofSize), (long) (bytes * ofSize), watched, false);
     }
 
     /** A guess at what this and another merge into. */
     Estimate plus(Estimate other) {
-      Work work = forecast.times(1).add(other.forecast, 1).set(Cause.COPY, 1);
+      Work work = forecast.times(1).add(other.forecast, 1).set(CostCause.COPY, 1);
       int both = size + other.size;
       double watches = watched * size + other.watched * other.size;
       return new Estimate(work, 0, both, bytes + other.bytes, watches / Math.max(1, both), false);
@@ -51,7 +51,7 @@ final class LoadBook {
 
     /** Whether it is metered or inherited. Every such forecast counts the copy itself. */
     boolean isKnown() {
-      return forecast.get(Cause.COPY) > 0;
+      return forecast.get(CostCause.COPY) > 0;
     }
   }
 
@@ -60,7 +60,7 @@ final class LoadBook {
   private final Map<String, Filed> reports = new HashMap<>();
   private final Int2ObjectOpenHashMap<Estimate> estimates = new Int2ObjectOpenHashMap<>();
   private final Map<String, Double> slowness = new HashMap<>();
-  final Strain strain = new Strain();
+  final MatcherStrain strain = new MatcherStrain();
   private final CostFit fit = new CostFit();
   private CostModel model = CostModel.USUAL;
   private long now = Long.MIN_VALUE / 2;
@@ -70,7 +70,7 @@ final class LoadBook {
     report.copies().forEach(copy -> copies.put(copy.group(), copy));
     reports.put(matcher, new Filed(report, copies, nowMillis));
     report.matching().forEach(group -> fit.addGroup(group.done(), group.cpuSeconds()));
-    if (report.overhead().done().get(Cause.MATCHER) > 0) {
+    if (report.overhead().done().get(CostCause.MATCHER) > 0) {
       double before = slowness.getOrDefault(matcher, 1.0);
       double latest = Math.clamp(report.slowness(), 0.5, 2.5);
       slowness.put(matcher, before + SLOWNESS_SMOOTHING * (latest - before));

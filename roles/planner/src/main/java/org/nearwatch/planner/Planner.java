@@ -50,7 +50,7 @@ public final class Planner {
 
   private final ClusterSpec cluster;
   private final String self;
-  private final Rules rules;
+  private final PlannerRules rules;
   private final Liveness liveness = new Liveness();
   private final Orphans orphans = new Orphans();
   private final NodeLag lag = new NodeLag();
@@ -73,7 +73,7 @@ public final class Planner {
   private double imbalance = 1;
   private double useAfterLoss;
 
-  public Planner(ClusterSpec cluster, String self, Rules rules) {
+  public Planner(ClusterSpec cluster, String self, PlannerRules rules) {
     this.cluster = cluster;
     this.self = self;
     this.rules = rules;

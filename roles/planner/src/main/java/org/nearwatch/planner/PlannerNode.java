@@ -28,7 +28,7 @@ import org.nearwatch.feed.PlanFollower;
 import org.nearwatch.placement.LoadProtocol;
 import org.nearwatch.placement.LoadProtocol.ToMatcher;
 import org.nearwatch.placement.LoadProtocol.ToPlanner;
-import org.nearwatch.placement.cost.Cause;
+import org.nearwatch.placement.cost.CostCause;
 import org.nearwatch.placement.meter.LoadReport;
 import org.nearwatch.placement.meter.SplitOffer;
 import org.slf4j.Logger;
@@ -72,7 +72,7 @@ public final class PlannerNode implements Node {
   public PlannerNode(Env env, ClusterSpec cluster, NodeSpec self) {
     this.env = env;
     name = self.name();
-    planner = new Planner(cluster, name, Rules.of(cluster.settings()));
+    planner = new Planner(cluster, name, PlannerRules.of(cluster.settings()));
     plans = new PlanFollower(env, cluster.logAddresses(), this::dialMatchers);
     rosters = new RosterClient(env, cluster);
     writer = new FeedWriter(env, cluster.logAddresses());
@@ -195,7 +195,7 @@ public final class PlannerNode implements Node {
         .figure("merges_total", merges)
         .figure("rebuilds_total", rebuilds)
         .figure("copies_added_total", copiesAdded);
-    for (Cause cause : Cause.ALL) {
+    for (CostCause cause : CostCause.ALL) {
       status.figure("price_" + cause.label() + "_seconds", planner.model().seconds(cause));
     }
   }

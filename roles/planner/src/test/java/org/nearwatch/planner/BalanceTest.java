@@ -27,8 +27,9 @@ class BalanceTest {
   @Test
   void aLoadThatLandsInOneGroupIsSpreadInRunsOfNeighboursIfRunsMayBeLong() {
     Rig rig = new Rig(18, 18, 6);
-    Rules usual = rig.rules;
-    rig.rules = new Rules(2, 60_000, 120_000, 0.05, usual.deadBand(), usual.affinity(), 1, true);
+    PlannerRules usual = rig.rules;
+    rig.rules =
+        new PlannerRules(2, 60_000, 120_000, 0.05, usual.deadBand(), usual.affinity(), 1, true);
     rig.restartPlanners();
     rig.loadOfBlock = _ -> EVEN;
 
@@ -206,7 +207,7 @@ class BalanceTest {
   @Test
   void aSurgeHoldsMovesButNotTheSplitsOfHomeGroupsThatAreTooLarge() {
     Rig rig = Rig.settled(6);
-    rig.rules = Rules.of(Settings.DEFAULTS.with(Setting.GROUP_SUBSCRIPTIONS, 2_000));
+    rig.rules = PlannerRules.of(Settings.DEFAULTS.with(Setting.GROUP_SUBSCRIPTIONS, 2_000));
     rig.restartPlanners();
     rig.run(0.5);
 

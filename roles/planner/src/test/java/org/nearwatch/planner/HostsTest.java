@@ -129,7 +129,7 @@ class HostsTest {
   @Test
   void threeCopiesSpreadToAThirdHostWhicheverTwoShareOne() {
     Rig rig = new Rig(4, 2, 2);
-    rig.rules = Rules.of(Settings.DEFAULTS.with(Setting.COPIES, 3));
+    rig.rules = PlannerRules.of(Settings.DEFAULTS.with(Setting.COPIES, 3));
     rig.restartPlanners();
     rig.run(10);
     rig.change(new Step.SetPaused(true));

@@ -31,7 +31,7 @@ import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.plan.Split;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.SubscriptionKey;
-import org.nearwatch.placement.cost.Cause;
+import org.nearwatch.placement.cost.CostCause;
 import org.nearwatch.placement.cost.CostModel;
 import org.nearwatch.placement.cost.Work;
 import org.nearwatch.placement.meter.CopyReport;
@@ -81,7 +81,7 @@ final class Rig {
   long mostPausedByAStep;
 
   long mostPausedAtOnce;
-  Rules rules = Rules.of(Settings.DEFAULTS);
+  PlannerRules rules = PlannerRules.of(Settings.DEFAULTS);
   int blockSize = 100;
   long roomBytes = Long.MAX_VALUE / 2;
   Plan plan = Plan.EMPTY;
@@ -201,11 +201,12 @@ final class Rig {
     Map<String, List<CopyReport>> copies = new TreeMap<>();
     matchers().forEach(name -> copies.put(name, new ArrayList<>()));
     for (Group group : plan.groups().values()) {
-      Work work = new Work().set(Cause.PROBE, load(group) / CostModel.USUAL.seconds(Cause.PROBE));
-      work.set(Cause.COPY, 1);
+      Work work =
+          new Work().set(CostCause.PROBE, load(group) / CostModel.USUAL.seconds(CostCause.PROBE));
+      work.set(CostCause.COPY, 1);
       int size = blockSize * blocksOf(group.id()).size();
       long bytes = (long) BYTES_A_SUBSCRIPTION * size;
-      work.set(Cause.RECEIPT, receipts.applyAsDouble(group));
+      work.set(CostCause.RECEIPT, receipts.applyAsDouble(group));
       int watches = (int) (watched(group) / group.holders().size());
       for (String name : group.matchers()) {
         if (copies.containsKey(name)) {
@@ -220,7 +221,7 @@ final class Rig {
       }
     }
     Map<String, LoadReport> reports = new TreeMap<>();
-    LoadReport.Measured second = new LoadReport.Measured(new Work().set(Cause.MATCHER, 1), 0);
+    LoadReport.Measured second = new LoadReport.Measured(new Work().set(CostCause.MATCHER, 1), 0);
     copies.forEach(
         (name, held) -> {
           double slow = slowness.getOrDefault(name, 1.0);

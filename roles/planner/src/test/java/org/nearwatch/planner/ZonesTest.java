@@ -19,7 +19,7 @@ class ZonesTest {
   private final Rig rig = new Rig(12, 6, 3);
 
   private void start(int copies) {
-    rig.rules = Rules.of(Settings.DEFAULTS.with(Setting.COPIES, copies));
+    rig.rules = PlannerRules.of(Settings.DEFAULTS.with(Setting.COPIES, copies));
     rig.loadOfBlock = _ -> 0.1 / 200;
     rig.restartPlanners();
     rig.run(60);

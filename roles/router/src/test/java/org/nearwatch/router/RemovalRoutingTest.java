@@ -15,8 +15,8 @@ import org.nearwatch.engine.Engine;
 import org.nearwatch.routing.Boxes;
 import org.nearwatch.testkit.Market;
 import org.nearwatch.testkit.Market.Listing;
-import org.nearwatch.testkit.Search;
-import org.nearwatch.testkit.Search.Wish;
+import org.nearwatch.testkit.MarketSearch;
+import org.nearwatch.testkit.MarketSearch.Wish;
 
 /** Races played by hand, on one meridian. A search stands at 0, with k = 1 and one spare. */
 class RemovalRoutingTest {
@@ -80,14 +80,14 @@ class RemovalRoutingTest {
     market.ticks.forEach(tick -> table.read(tick.startPosition(), tick.outline()));
   }
 
-  private Search subscribe(Wish wish) {
-    Search search = market.subscribe(0, 0, wish);
+  private MarketSearch subscribe(Wish wish) {
+    MarketSearch search = market.subscribe(0, 0, wish);
     market.tick();
     return search;
   }
 
   private Listing post(int degrees, String words) {
-    Listing post = market.post(degrees * DEGREE, 0, words, Search.ANY_PRICE);
+    Listing post = market.post(degrees * DEGREE, 0, words, MarketSearch.ANY_PRICE);
     market.tick();
     return post;
   }
@@ -102,7 +102,7 @@ class RemovalRoutingTest {
   }
 
   private static Wish wish(int spares, double cap, List<List<String>> all, List<String> none) {
-    return new Wish(1, spares, false, cap, List.of("a"), all, none, Search.ANY_PRICE);
+    return new Wish(1, spares, false, cap, List.of("a"), all, none, MarketSearch.ANY_PRICE);
   }
 
   @Test
@@ -120,7 +120,7 @@ class RemovalRoutingTest {
 
   @Test
   void trapRoutersAddAWidensCircleAndNoMore() {
-    Search search = subscribe(Wish.plain(1, 1, "a"));
+    MarketSearch search = subscribe(Wish.plain(1, 1, "a"));
     post(1, "a");
     remove(post(2, "a"));
     Copy copy = new Copy().catchUp();
@@ -136,7 +136,7 @@ class RemovalRoutingTest {
 
   @Test
   void trapANarrowingThatIsOlderThanAWidenIsIgnored() {
-    Search search = subscribe(Wish.plain(1, 1, "a"));
+    MarketSearch search = subscribe(Wish.plain(1, 1, "a"));
     post(1, "a");
     remove(post(2, "a"));
     Copy copy = new Copy().catchUp();
@@ -154,7 +154,7 @@ class RemovalRoutingTest {
 
   @Test
   void trapASubscribeOpensATermThatAWidenHasJustWidened() {
-    Search search = subscribe(Wish.plain(1, 1, "a"));
+    MarketSearch search = subscribe(Wish.plain(1, 1, "a"));
     post(1, "a");
     post(2, "a");
     Copy copy = new Copy().catchUp();
@@ -233,7 +233,7 @@ class RemovalRoutingTest {
 
   @Test
   void trapACopyThatMissesAPostStillAgreesAfterALateWidenOfAFullList() {
-    Search search = subscribe(Wish.plain(1, 1, "a"));
+    MarketSearch search = subscribe(Wish.plain(1, 1, "a"));
     List<Listing> first = List.of(post(10, "a"), post(20, "a"));
     Copy behind = new Copy().catchUp();
     market.widen(search, rank(60));
@@ -263,7 +263,7 @@ class RemovalRoutingTest {
   @ValueSource(ints = {0, 1})
   void aCapBoundsANewcomersBoxesFromItsFirstTick(int spares) {
     market.subscribe(0, 0, wish(spares, rank(5), List.of(), List.of()));
-    market.post(6 * DEGREE, 0, "a", Search.ANY_PRICE);
+    market.post(6 * DEGREE, 0, "a", MarketSearch.ANY_PRICE);
     post(5, "a");
     assertThat(new Copy().catchUp().postsReceived).isEqualTo(1);
   }
@@ -274,8 +274,8 @@ class RemovalRoutingTest {
     Listing near = post(10, "a");
     post(20, "a");
     // Before the remove, this would shrink the reach to 15.
-    market.post(15 * DEGREE, 0, "a", Search.ANY_PRICE);
-    market.post(0, 0, numberedWords(40_000), Search.ANY_PRICE);
+    market.post(15 * DEGREE, 0, "a", MarketSearch.ANY_PRICE);
+    market.post(0, 0, numberedWords(40_000), MarketSearch.ANY_PRICE);
     remove(near);
     new Copy().follow(new Copy().router(0), market.ticks.size());
   }

@@ -11,13 +11,13 @@ import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Tick;
+import org.nearwatch.engine.DatedResult;
 import org.nearwatch.engine.Engine;
-import org.nearwatch.engine.Match;
-import org.nearwatch.engine.Result;
+import org.nearwatch.engine.RankedMatch;
 import org.nearwatch.engine.SubscriptionView;
 import org.nearwatch.engine.Want;
 import org.nearwatch.testkit.Market;
-import org.nearwatch.testkit.Search;
+import org.nearwatch.testkit.MarketSearch;
 import org.nearwatch.testkit.Trade;
 
 /**
@@ -27,7 +27,7 @@ import org.nearwatch.testkit.Trade;
 final class TradingFeed implements CheckedFeed {
   private static final int TICKS = 70;
 
-  private record State(double reach, long widen, boolean wants, Result result) {}
+  private record State(double reach, long widen, boolean wants, DatedResult result) {}
 
   private final Market market;
   private final Shifts shifts;
@@ -91,10 +91,10 @@ final class TradingFeed implements CheckedFeed {
 
   @Override
   public int check(int group, long position, Engine engine) {
-    List<Search> searches =
+    List<MarketSearch> searches =
         market.searchesAt(position).stream().filter(each -> shifts.owns(group, each.key)).toList();
     assertThat(engine.size()).isEqualTo(searches.size());
-    for (Search search : searches) {
+    for (MarketSearch search : searches) {
       long subscription = search.key.position();
       State own = state(engine, Objects.requireNonNull(engine.view(subscription)));
       State twin = Objects.requireNonNull(states.get(position).get(subscription));
@@ -118,6 +118,6 @@ final class TradingFeed implements CheckedFeed {
   }
 
   private static List<Long> posts(State state) {
-    return state.result.matches().stream().map(Match::post).toList();
+    return state.result.matches().stream().map(RankedMatch::post).toList();
   }
 }

@@ -5,9 +5,9 @@ import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.wire.WireWriter;
-import org.nearwatch.storage.Match;
 import org.nearwatch.storage.Question;
 import org.nearwatch.storage.StoreProtocol.Pace;
+import org.nearwatch.storage.StoredMatch;
 import org.nearwatch.store.index.Contents;
 import org.nearwatch.store.index.Inquiry;
 import org.nearwatch.store.index.View;
@@ -59,7 +59,7 @@ final class Questions {
       if (!done && pace == Pace.AT_ANY_COST) {
         return;
       }
-      answers.bool(done).list(done ? inquiry.matches() : List.of(), Match::write);
+      answers.bool(done).list(done ? inquiry.matches() : List.of(), StoredMatch::write);
       left.removeFirst();
       inquiry = null;
     }

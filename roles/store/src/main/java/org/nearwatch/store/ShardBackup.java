@@ -59,7 +59,7 @@ public final class ShardBackup {
     // The copy never begins, so it follows no feed.
     var copy =
         new ShardCopy(
-            shard, plan, shop, shelf, new Followers(shop.env, List.of(), () -> 0, () -> {}));
+            shard, plan, shop, shelf, new FeedFollowers(shop.env, List.of(), () -> 0, () -> {}));
     downloads.put(
         shard,
         new ShardDownload(

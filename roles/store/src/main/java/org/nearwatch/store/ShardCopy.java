@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * <p>A damaged copy goes on, since no read of it can be wrong, until a fetched one takes its place.
  *
  * <p>It crosses a leap by itself, with all that it has seen, and follows the feed on. But it is
- * live again only once the plan has settled on its {@link Trail}. If another is chosen, it is
+ * live again only once the plan has settled on its {@link LeapTrail}. If another is chosen, it is
  * fetched.
  */
 final class ShardCopy {
@@ -50,11 +50,11 @@ final class ShardCopy {
   final Shelf shelf;
 
   private final Workshop shop;
-  private final Followers followers;
+  private final FeedFollowers followers;
   private @Nullable Open open;
   private long position;
   private int checksum;
-  private Trail trail = Trail.NONE;
+  private LeapTrail trail = LeapTrail.NONE;
   private Ancestry ancestry = new Ancestry();
   private Plan plan;
   private History log = History.UNKNOWN;
@@ -90,7 +90,7 @@ final class ShardCopy {
   /** Why it has no contents, for operators. */
   private String lack = "it is not on this disk";
 
-  ShardCopy(int shard, Plan plan, Workshop shop, Shelf shelf, Followers followers) {
+  ShardCopy(int shard, Plan plan, Workshop shop, Shelf shelf, FeedFollowers followers) {
     this.shard = shard;
     this.plan = plan;
     this.shop = shop;
@@ -147,7 +147,7 @@ final class ShardCopy {
   }
 
   /** Whether another node's checkpoint may replace it. */
-  boolean wouldTake(Checkpoint theirs) {
+  boolean wouldTake(ShardCheckpoint theirs) {
     return theirs.trail().follows(choice()) && theirs.trail().isWithin(plan.losses());
   }
 
@@ -184,7 +184,7 @@ final class ShardCopy {
   }
 
   /** Its checkpoint, if that is known to be sound and of the log's history. */
-  @Nullable Checkpoint soundCheckpoint() {
+  @Nullable ShardCheckpoint soundCheckpoint() {
     return open != null && open.upkeep().hasCheckpoint(trail) && vouched && !needsReplacing()
         ? shelf.durable()
         : null;
@@ -192,7 +192,7 @@ final class ShardCopy {
 
   /** Through where the log may trim the feed, for all this copy needs. */
   long promise() {
-    Checkpoint sound = soundCheckpoint();
+    ShardCheckpoint sound = soundCheckpoint();
     promisedPosition = sound == null ? promisedPosition : sound.position();
     return sound == null ? 0 : promisedPosition;
   }
@@ -343,7 +343,7 @@ final class ShardCopy {
   }
 
   /** Takes these contents in place of any that it has, and follows the feed from them. */
-  void begin(Checkpoint from, Contents contents) {
+  void begin(ShardCheckpoint from, Contents contents) {
     close();
     open = new Open(contents, new Upkeep(shop, shelf, from, contents, promisedPosition));
     position = from.position();
@@ -368,7 +368,7 @@ final class ShardCopy {
     position = 0;
     landing = 0;
     met = null;
-    trail = Trail.NONE;
+    trail = LeapTrail.NONE;
     reloadAtMillis = Long.MAX_VALUE;
   }
 
@@ -391,7 +391,7 @@ final class ShardCopy {
   /** The feed does not lead on from its position. It may from its checkpoint. */
   private void strand(String why, long oldestPosition) {
     LOG.warn("shard {} cannot go on from position {}: {}", shard, position, why);
-    Checkpoint durable = shelf.durable();
+    ShardCheckpoint durable = shelf.durable();
     boolean mayGoBack =
         (vouched || position == 0) && durable != null && durable.position() != position;
     promisedPosition = why.equals(OTHER_FEED) ? 0 : promisedPosition;
@@ -418,7 +418,8 @@ final class ShardCopy {
     if (tick.startPosition() > position) {
       shop.folders.leapt(tick.startPosition() + 1);
       trail =
-          trail.with(new Trail.Skip(checksum, new Losses.Gap(position, tick.startPosition() + 1)));
+          trail.with(
+              new LeapTrail.Skip(checksum, new Losses.Gap(position, tick.startPosition() + 1)));
       live = false;
     }
     ancestry.onTick(tick);

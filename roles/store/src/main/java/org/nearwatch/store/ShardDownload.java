@@ -24,7 +24,7 @@ import org.nearwatch.store.index.SegmentFile;
 /** One try to take a shard's checkpoint from another store node, and to make it this one's. */
 final class ShardDownload extends Download {
   /** The checkpoint is durable, and the contents are its. */
-  record Fetched(Checkpoint checkpoint, Contents contents) implements Outcome {}
+  record Fetched(ShardCheckpoint checkpoint, Contents contents) implements Outcome {}
 
   private final Workshop shop;
   private final Disk disk;
@@ -35,7 +35,7 @@ final class ShardDownload extends Download {
   private int headBytes = -1;
 
   /** Null until it has all come. It has this disk's names, which are held. */
-  private @Nullable Checkpoint checkpoint;
+  private @Nullable ShardCheckpoint checkpoint;
 
   private List<SegmentFile> files = List.of();
   private int filesWritten;
@@ -80,7 +80,7 @@ final class ShardDownload extends Download {
       head.raw(in.array(), in.offset(), in.remaining());
       onChunk();
       if (head.size() == headBytes) {
-        onCheckpoint(Checkpoint.read(copy.shard, new WireReader(head.toBytes())));
+        onCheckpoint(ShardCheckpoint.read(copy.shard, new WireReader(head.toBytes())));
       }
     } else if (kind == Message.STATE) {
       chunks.add(Arrays.copyOfRange(in.array(), in.offset(), in.offset() + in.remaining()));
@@ -94,7 +94,7 @@ final class ShardDownload extends Download {
     }
   }
 
-  private void onCheckpoint(Checkpoint theirs) {
+  private void onCheckpoint(ShardCheckpoint theirs) {
     require(theirs.position() >= leastPosition, "a checkpoint is too old");
     if (!copy.wouldTake(theirs)) {
       // One of the two nodes has yet to hear of a leap, or of a choice.
@@ -103,7 +103,7 @@ final class ShardDownload extends Download {
     }
     Image image = theirs.image().renamed(copy.shelf::newName);
     checkpoint =
-        new Checkpoint(
+        new ShardCheckpoint(
             copy.shard,
             theirs.position(),
             theirs.checksum(),
@@ -165,7 +165,7 @@ final class ShardDownload extends Download {
     return name;
   }
 
-  private void install(Checkpoint fetched) {
+  private void install(ShardCheckpoint fetched) {
     atDisk = true;
     shop.work.chore(
         () -> Contents.open(copy.shard, fetched.image(), disk),
@@ -180,7 +180,7 @@ final class ShardDownload extends Download {
   }
 
   /** The copy stops first, or its next checkpoint would take this one's place. */
-  private void save(Checkpoint fetched, Contents contents) {
+  private void save(ShardCheckpoint fetched, Contents contents) {
     atDisk = true;
     copy.close();
     copy.shelf.save(

@@ -53,7 +53,7 @@ public final class ShardDraft implements AutoCloseable {
   public void save(long position, int checksum) throws IOException {
     Contents.Snapshot snapshot = contents.snapshot();
     write(snapshot.rewrite());
-    new Checkpoint(shard, position, checksum, snapshot.image())
+    new ShardCheckpoint(shard, position, checksum, snapshot.image())
         .save(disk, Shelf.checkpointName(shard));
   }
 

@@ -26,7 +26,7 @@ final class ShardUpload implements Lender.Upload {
   private boolean reading;
   private boolean over;
 
-  ShardUpload(Env env, Link link, ShardCopy copy, Checkpoint checkpoint) {
+  ShardUpload(Env env, Link link, ShardCopy copy, ShardCheckpoint checkpoint) {
     this.env = env;
     this.link = link;
     this.copy = copy;

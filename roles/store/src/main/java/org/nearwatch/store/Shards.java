@@ -41,7 +41,7 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
   private final Env env;
   private final RosterClient rosters;
   private final String self;
-  private final Followers followers;
+  private final FeedFollowers followers;
   private final Fetcher fetcher;
   private final Handover handover;
   private final List<String> filesAtStart;
@@ -66,7 +66,7 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
     this.filesAtStart = filesAtStart;
     env = shop.env;
     self = spec.name();
-    followers = new Followers(env, logs, () -> plan.shards().size(), progress);
+    followers = new FeedFollowers(env, logs, () -> plan.shards().size(), progress);
     fetcher = new Fetcher(env, self, this);
     handover = new Handover(env, spec, this);
     Lender.Slots slots = new Lender.Slots();
@@ -155,7 +155,7 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
   @Override
   public void onFetched(Download.Outcome outcome) {
     ShardDownload.Fetched fetched = (ShardDownload.Fetched) outcome;
-    Checkpoint checkpoint = fetched.checkpoint();
+    ShardCheckpoint checkpoint = fetched.checkpoint();
     LOG.info("fetched shard {} at position {}", checkpoint.shard(), checkpoint.position());
     copy(checkpoint.shard()).begin(checkpoint, fetched.contents());
   }
@@ -173,7 +173,7 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
     if (oldest.getAsLong() > 0 || !copy(shard).wouldTakeTheFeed()) {
       sourceless.add(shard);
     } else if (!copy(shard).hasUnknownPromise()) {
-      copy(shard).begin(Checkpoint.atStart(shard), Contents.empty(shard));
+      copy(shard).begin(ShardCheckpoint.atStart(shard), Contents.empty(shard));
       seekCopies();
     }
   }
@@ -265,7 +265,7 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
     @Override
     protected @Nullable Upload upload(Link link, int shard, long leastPosition) {
       ShardCopy copy = copies.get(shard);
-      Checkpoint sound = copy == null ? null : copy.soundCheckpoint();
+      ShardCheckpoint sound = copy == null ? null : copy.soundCheckpoint();
       if (copy == null || sound == null) {
         return null;
       } else if (sound.position() < leastPosition) {

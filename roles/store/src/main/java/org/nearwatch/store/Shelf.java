@@ -38,7 +38,7 @@ final class Shelf {
   private boolean hasCheckpoint;
 
   /** What the checkpoint's file has; null if there is none, or it has not been read. */
-  private @Nullable Checkpoint durable;
+  private @Nullable ShardCheckpoint durable;
 
   /** {@code files} are all that the disk had at the start, and their names must be durable. */
   Shelf(Env env, DiskWork work, int shard, List<String> files) {
@@ -74,7 +74,7 @@ final class Shelf {
     return turns.isEmpty();
   }
 
-  @Nullable Checkpoint durable() {
+  @Nullable ShardCheckpoint durable() {
     return durable;
   }
 
@@ -100,15 +100,18 @@ final class Shelf {
   }
 
   /** Reads the checkpoint, which must exist. */
-  void load(Consumer<Checkpoint> done, Consumer<IOException> failed) {
-    inTurn(() -> Checkpoint.load(shard, env.disk(), checkpointName), done, failed);
+  void load(Consumer<ShardCheckpoint> done, Consumer<IOException> failed) {
+    inTurn(() -> ShardCheckpoint.load(shard, env.disk(), checkpointName), done, failed);
   }
 
   /** Makes a checkpoint durable, whose segments the caller holds. {@code make} may block. */
-  void save(Loop.Work<Checkpoint> make, Consumer<Checkpoint> done, Consumer<IOException> failed) {
+  void save(
+      Loop.Work<ShardCheckpoint> make,
+      Consumer<ShardCheckpoint> done,
+      Consumer<IOException> failed) {
     inTurn(
         () -> {
-          Checkpoint checkpoint = make.call();
+          ShardCheckpoint checkpoint = make.call();
           checkpoint.save(env.disk(), checkpointName);
           return checkpoint;
         },
@@ -134,7 +137,9 @@ final class Shelf {
   }
 
   private void inTurn(
-      Loop.Work<Checkpoint> job, Consumer<Checkpoint> done, Consumer<IOException> failed) {
+      Loop.Work<ShardCheckpoint> job,
+      Consumer<ShardCheckpoint> done,
+      Consumer<IOException> failed) {
     enqueue(
         () ->
             work.chore(
@@ -156,7 +161,7 @@ final class Shelf {
     }
   }
 
-  private void endTurn(@Nullable Checkpoint checkpoint) {
+  private void endTurn(@Nullable ShardCheckpoint checkpoint) {
     durable = checkpoint;
     hasCheckpoint = checkpoint != null;
     env.loop().execute(this::sweep);

@@ -34,7 +34,7 @@ final class Upkeep {
   private final int shard;
   private final long leastPosition;
   private long savedPosition;
-  private Trail savedTrail;
+  private LeapTrail savedTrail;
   private long saveAtMillis;
   private long retryAtMillis;
   private long ageAtMillis;
@@ -54,7 +54,7 @@ final class Upkeep {
   private boolean passClears;
 
   /** The contents are those of the checkpoint. It saves none before the least position. */
-  Upkeep(Workshop shop, Shelf shelf, Checkpoint from, Contents contents, long leastPosition) {
+  Upkeep(Workshop shop, Shelf shelf, ShardCheckpoint from, Contents contents, long leastPosition) {
     this.leastPosition = leastPosition;
     this.shop = shop;
     this.shelf = shelf;
@@ -77,7 +77,7 @@ final class Upkeep {
   }
 
   /** Whether the checkpoint on the disk is of these contents, and not of some that they replace. */
-  boolean hasCheckpoint(Trail trail) {
+  boolean hasCheckpoint(LeapTrail trail) {
     return savedPosition > 0 && savedTrail.equals(trail);
   }
 
@@ -101,7 +101,7 @@ final class Upkeep {
   }
 
   /** Starts what is due. Call it between ticks, once the log has vouched for the position. */
-  void run(long position, int checksum, Trail trail, Ancestry ancestry) {
+  void run(long position, int checksum, LeapTrail trail, Ancestry ancestry) {
     long now = loop.nowMillis();
     if (now >= ageAtMillis) {
       contents.age();
@@ -125,7 +125,7 @@ final class Upkeep {
     }
   }
 
-  private void save(long position, int checksum, Trail trail, Ancestry ancestry) {
+  private void save(long position, int checksum, LeapTrail trail, Ancestry ancestry) {
     Contents.Snapshot snapshot = contents.snapshot();
     List<SegmentFile> named = contents.files();
     String name = shelf.newName();
@@ -139,12 +139,12 @@ final class Upkeep {
           shelf.release(named);
           shelf.release(name);
         };
-    Loop.Work<Checkpoint> write =
+    Loop.Work<ShardCheckpoint> write =
         () -> {
           snapshot.rewrite().write(shop.env.disk(), name, salt, loop.wallMillis());
-          return new Checkpoint(shard, position, checksum, trail, ancestry, snapshot.image());
+          return new ShardCheckpoint(shard, position, checksum, trail, ancestry, snapshot.image());
         };
-    Consumer<Checkpoint> written =
+    Consumer<ShardCheckpoint> written =
         _ -> {
           savedPosition = position < leastPosition ? 0 : position;
           savedTrail = trail;

@@ -18,10 +18,10 @@ import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.Write;
 import org.nearwatch.storage.Listing;
-import org.nearwatch.storage.Match;
 import org.nearwatch.storage.Question;
 import org.nearwatch.storage.Sharding;
 import org.nearwatch.storage.Stored;
+import org.nearwatch.storage.StoredMatch;
 
 class AnswersTest {
   @Test
@@ -49,7 +49,7 @@ class AnswersTest {
     assertThat(rig.answers()).isTrue();
     rig.machine("s0").disk().setSlowestMillis(5);
     Truth.Asked asked = rig.truth.question();
-    List<Rig.Heard<List<Optional<List<Match>>>>> searches = new ArrayList<>();
+    List<Rig.Heard<List<Optional<List<StoredMatch>>>>> searches = new ArrayList<>();
     for (int i = 0; i < 100; i++) {
       searches.add(new Rig.Heard<>());
       rig.client.nearest(List.of(asked.question()), rig.end, searches.getLast());
@@ -71,7 +71,7 @@ class AnswersTest {
     assertThat(rig.answers()).isTrue();
     rig.machine("s0").disk().setSlowestMillis(200);
     long began = rig.world.nowMillis();
-    List<Rig.Heard<List<Optional<List<Match>>>>> searches = new ArrayList<>();
+    List<Rig.Heard<List<Optional<List<StoredMatch>>>>> searches = new ArrayList<>();
     for (int i = 0; i < 40; i++) {
       searches.add(new Rig.Heard<>());
       rig.client.nearest(List.of(rig.truth.question().question()), rig.end, searches.getLast());
@@ -136,11 +136,11 @@ class AnswersTest {
     byte[] subscribe = Records.subscribe(0, 0, 1, "oboe".getBytes(UTF_8), facts, new byte[1]);
     Question question = new Question(subscribe, 0, Reach.EVERYWHERE, 100);
 
-    Rig.Heard<List<Optional<List<Match>>>> heard =
+    Rig.Heard<List<Optional<List<StoredMatch>>>> heard =
         rig.call(reply -> rig.client.nearest(List.of(question), positions.getLast(), reply));
 
     assertThat(heard.answer.getFirst().orElseThrow())
-        .extracting(Match::position)
+        .extracting(StoredMatch::position)
         .isEqualTo(positions.subList(0, 100));
   }
 

@@ -20,14 +20,14 @@ import org.nearwatch.core.record.Value;
 import org.nearwatch.core.record.Where;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.runtime.NodeRuntime;
-import org.nearwatch.storage.Match;
 import org.nearwatch.storage.Question;
+import org.nearwatch.storage.StoredMatch;
 import org.nearwatch.store.index.Contents;
 import org.nearwatch.store.index.Rewrite;
 import org.nearwatch.store.index.SegmentFile;
-import org.nearwatch.workload.Post;
+import org.nearwatch.workload.GeneratedPost;
+import org.nearwatch.workload.GeneratedSubscription;
 import org.nearwatch.workload.Spelling;
-import org.nearwatch.workload.Subscription;
 import org.nearwatch.workload.Tidewell;
 import org.nearwatch.workload.WordingOptions;
 import org.nearwatch.workload.WorkloadOptions;
@@ -132,7 +132,7 @@ public final class ContentsBench {
     Question[] bounded = new Question[ASKS];
     Task nearest =
         i -> {
-          List<Match> found = nearest(open[i]);
+          List<StoredMatch> found = nearest(open[i]);
           // One of eight shards has an eighth of the posts in a circle.
           Reach reach =
               found.size() < open[i].count()
@@ -198,7 +198,7 @@ public final class ContentsBench {
   }
 
   private byte[] post(long number) {
-    Post post = workload.post(number);
+    GeneratedPost post = workload.post(number);
     byte[] words = String.join(" ", Spelling.of(post.words())).getBytes(UTF_8);
     WireWriter body =
         new WireWriter().u8(Records.BODY_HAS_ID).string(id(number)).string(post.text());
@@ -213,7 +213,7 @@ public final class ContentsBench {
   }
 
   private Question question(int number, Where where, boolean forbidden) {
-    Subscription made = workload.subscription(number);
+    GeneratedSubscription made = workload.subscription(number);
     String keywords = String.join("\n", made.keywords());
     byte[] words = (forbidden ? keywords + "\n" + keywords : keywords).getBytes(UTF_8);
     var facts =
@@ -230,7 +230,7 @@ public final class ContentsBench {
     return new Question(record, 0, Reach.EVERYWHERE, made.k() + SubscribeFacts.sparesFor(made.k()));
   }
 
-  private List<Match> nearest(Question question) throws IOException {
+  private List<StoredMatch> nearest(Question question) throws IOException {
     Steps inquiry = new Steps(contents, question);
     for (long effort = 1 << 20; !inquiry.advance(effort); ) {
       pauses++;

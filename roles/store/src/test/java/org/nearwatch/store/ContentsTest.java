@@ -19,10 +19,10 @@ import org.nearwatch.core.record.Reach;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
-import org.nearwatch.storage.Match;
 import org.nearwatch.storage.Pins;
 import org.nearwatch.storage.Question;
 import org.nearwatch.storage.Stored;
+import org.nearwatch.storage.StoredMatch;
 import org.nearwatch.store.index.Contents;
 import org.nearwatch.store.index.DamageException;
 import org.nearwatch.store.index.Image;
@@ -248,7 +248,7 @@ class ContentsTest {
         failed++;
       }
       disk.spoilSector(file, -1);
-      assertThat(nearest(question)).extracting(Match::position).containsExactly(word + 1L);
+      assertThat(nearest(question)).extracting(StoredMatch::position).containsExactly(word + 1L);
     }
     assertThat(failed).isGreaterThan(20);
   }
@@ -283,7 +283,7 @@ class ContentsTest {
     int found = 0;
     for (int i = 0; i < 15; i++) {
       Truth.Asked asked = truth.question();
-      List<Match> matches = nearest(asked.question());
+      List<StoredMatch> matches = nearest(asked.question());
       assertThat(matches).as("%s", asked).isEqualTo(truth.nearest(asked, 1));
       found += matches.size();
       String id = truth.anyId();
@@ -308,7 +308,7 @@ class ContentsTest {
     return records.stream().map(Stored::position).toList();
   }
 
-  private List<Match> nearest(Question question) throws IOException {
+  private List<StoredMatch> nearest(Question question) throws IOException {
     Steps inquiry = new Steps(contents, question);
     for (long effort = ++asked % 2 == 0 ? 1 : 1 << 20; !inquiry.advance(effort); ) {
       pauses++;

@@ -31,8 +31,8 @@ import org.nearwatch.core.record.Value;
 import org.nearwatch.core.record.Where;
 import org.nearwatch.feed.Edit;
 import org.nearwatch.feed.Write;
-import org.nearwatch.storage.Match;
 import org.nearwatch.storage.Question;
+import org.nearwatch.storage.StoredMatch;
 import org.nearwatch.store.index.Contents;
 import org.nearwatch.store.index.Inquiry;
 import org.nearwatch.store.index.Rewrite;
@@ -96,7 +96,7 @@ class CostlyQuestionsTest {
       Steps inquiry = new Steps(contents, question("bike", where, Question.MAX_COUNT));
       assertThat(inquiry.advance(Long.MAX_VALUE)).isTrue();
 
-      assertThat(inquiry.matches().stream().map(Match::position).sorted().toList())
+      assertThat(inquiry.matches().stream().map(StoredMatch::position).sorted().toList())
           .isEqualTo(
               live.keySet().stream()
                   .filter(each -> Where.passes(where, 0, where.length, live.get(each), 0))
@@ -147,7 +147,7 @@ class CostlyQuestionsTest {
       }
 
       assertThat(inquiry.matches())
-          .extracting(Match::position)
+          .extracting(StoredMatch::position)
           .containsAll(lasting)
           .doesNotHaveDuplicates();
     }
@@ -165,13 +165,13 @@ class CostlyQuestionsTest {
       Inquiry inquiry = new Inquiry(question("bike", new byte[0], 20), view);
 
       assertThat(inquiry.advance(view, Long.MAX_VALUE)).isTrue();
-      assertThat(inquiry.matches()).extracting(Match::position).containsExactly(1L);
+      assertThat(inquiry.matches()).extracting(StoredMatch::position).containsExactly(1L);
     }
   }
 
   @Test
   void searchesOnOtherThreadsMissNothingWhileTheTailGrows() throws Exception {
-    SortedMap<Long, Future<List<Match>>> answers = new TreeMap<>();
+    SortedMap<Long, Future<List<StoredMatch>>> answers = new TreeMap<>();
     Question question = question("bike", new byte[0], Question.MAX_COUNT);
     try (ExecutorService threads = Executors.newFixedThreadPool(3)) {
       while (position < 50_000) {
@@ -191,7 +191,7 @@ class CostlyQuestionsTest {
       long end = answer.getKey();
       assertThat(
               answer.getValue().get().stream()
-                  .map(Match::position)
+                  .map(StoredMatch::position)
                   .filter(at -> at <= end)
                   .sorted()
                   .toList())
@@ -214,7 +214,7 @@ class CostlyQuestionsTest {
     Question costly = question("bike\nbroken", new byte[0], 1);
     Question cheap = question("sofa", new byte[0], 1);
     long began = rig.world.nowMillis();
-    List<Rig.Heard<List<Match>>> searches = new ArrayList<>();
+    List<Rig.Heard<List<StoredMatch>>> searches = new ArrayList<>();
     for (int i = 0; i < 160; i++) {
       searches.add(new Rig.Heard<>());
       rig.client.nearestAtAnyCost(costly, rig.end, searches.getLast());
@@ -227,7 +227,7 @@ class CostlyQuestionsTest {
             .getFirst()
             .position();
 
-    Rig.Heard<List<Optional<List<Match>>>> mixed =
+    Rig.Heard<List<Optional<List<StoredMatch>>>> mixed =
         rig.call(reply -> rig.client.nearest(List.of(costly, cheap), removedAt, reply));
 
     assertThat(mixed.answer).containsExactly(Optional.empty(), Optional.of(List.of()));

@@ -56,8 +56,8 @@ class RecoveryTest {
     Rig rig = Rig.trimmed("a", "b");
     rig.machine("s0").kill();
     SimDisk disk = rig.machine("s0").disk();
-    Checkpoint own = Checkpoint.load(0, disk, "shard-0");
-    new Checkpoint(0, own.position(), own.checksum() + 1, Image.EMPTY).save(disk, "shard-0");
+    ShardCheckpoint own = ShardCheckpoint.load(0, disk, "shard-0");
+    new ShardCheckpoint(0, own.position(), own.checksum() + 1, Image.EMPTY).save(disk, "shard-0");
 
     rig.start("s0");
     rig.awaitWhole();
@@ -140,7 +140,8 @@ class RecoveryTest {
 
     for (int millis = 0; millis < 3000; millis++) {
       rig.world.runFor(1);
-      assertThat(Checkpoint.load(1, disk, "shard-1").position()).isGreaterThanOrEqualTo(rig.end);
+      assertThat(ShardCheckpoint.load(1, disk, "shard-1").position())
+          .isGreaterThanOrEqualTo(rig.end);
     }
 
     assertThat(rig.segments("s0").containsAll(old)).as("has its old files").isFalse();
@@ -228,7 +229,7 @@ class RecoveryTest {
     rig.await("a checkpoint", () -> rig.status("s0").durablePosition() >= rig.end);
     rig.machine("s0").kill();
     SimDisk disk = rig.machine("s0").disk();
-    new Checkpoint(0, rig.end, 12_345, Image.EMPTY).save(disk, "shard-0");
+    new ShardCheckpoint(0, rig.end, 12_345, Image.EMPTY).save(disk, "shard-0");
     disk.setCapacityBytes(0);
     // While another holder has no checkpoint, the log keeps its whole feed.
     rig.start("s0");

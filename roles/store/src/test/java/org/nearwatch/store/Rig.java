@@ -49,9 +49,9 @@ import org.nearwatch.feed.WriteProtocol;
 import org.nearwatch.log.ModelConsensus;
 import org.nearwatch.log.SimLog;
 import org.nearwatch.planner.PlannerNode;
-import org.nearwatch.storage.Match;
 import org.nearwatch.storage.Question;
 import org.nearwatch.storage.StoreClient;
+import org.nearwatch.storage.StoredMatch;
 import org.nearwatch.testkit.SimDisk;
 import org.nearwatch.testkit.SimNode;
 import org.nearwatch.testkit.SimWorld;
@@ -382,7 +382,7 @@ final class Rig {
   /** Asks all shards, and says whether they answered. An answer must be right. */
   boolean answers() {
     List<Truth.Asked> asked = Stream.generate(truth::question).limit(40).toList();
-    Heard<List<Optional<List<Match>>>> heard =
+    Heard<List<Optional<List<StoredMatch>>>> heard =
         call(
             reply ->
                 client.nearest(asked.stream().map(Truth.Asked::question).toList(), end, reply));
@@ -393,13 +393,14 @@ final class Rig {
     assertThat(heard.answer).hasSameSizeAs(asked);
     for (int i = 0; i < asked.size(); i++) {
       Question question = asked.get(i).question();
-      List<Match> matches =
+      List<StoredMatch> matches =
           heard
               .answer
               .get(i)
               .orElseGet(
                   () ->
-                      this.<List<Match>>call(reply -> client.nearestAtAnyCost(question, end, reply))
+                      this.<List<StoredMatch>>call(
+                              reply -> client.nearestAtAnyCost(question, end, reply))
                           .answer);
       if (matches == null) {
         return false;

@@ -2,8 +2,8 @@ package org.nearwatch.store;
 
 import java.io.IOException;
 import java.util.List;
-import org.nearwatch.storage.Match;
 import org.nearwatch.storage.Question;
+import org.nearwatch.storage.StoredMatch;
 import org.nearwatch.store.index.Contents;
 import org.nearwatch.store.index.Inquiry;
 import org.nearwatch.store.index.View;
@@ -26,7 +26,7 @@ final class Steps {
     }
   }
 
-  List<Match> matches() {
+  List<StoredMatch> matches() {
     return inquiry.matches();
   }
 }

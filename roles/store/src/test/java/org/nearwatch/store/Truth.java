@@ -16,11 +16,11 @@ import org.nearwatch.core.record.Reach;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Value;
 import org.nearwatch.core.wire.WireWriter;
-import org.nearwatch.storage.Match;
 import org.nearwatch.storage.Question;
 import org.nearwatch.storage.Sharding;
+import org.nearwatch.storage.StoredMatch;
 import org.nearwatch.testkit.Market;
-import org.nearwatch.testkit.Search;
+import org.nearwatch.testkit.MarketSearch;
 
 /** Makes awkward posts and questions, and answers those by brute force, on strings. */
 final class Truth {
@@ -65,7 +65,7 @@ final class Truth {
   }
 
   /** A question, and its wish in plain words. */
-  record Asked(Question question, Search.Wish wish) {}
+  record Asked(Question question, MarketSearch.Wish wish) {}
 
   final NavigableMap<Long, Draft> live = new TreeMap<>();
   private final RandomGenerator random;
@@ -102,7 +102,7 @@ final class Truth {
   Asked question() {
     int[] pin = place();
     var wish =
-        new Search.Wish(
+        new MarketSearch.Wish(
             1,
             1,
             false,
@@ -110,19 +110,19 @@ final class Truth {
             keywords(1 + random.nextInt(3)),
             Stream.generate(() -> keywords(2)).limit(seldom()).toList(),
             keywords(seldom()),
-            random.nextInt(4) == 0 ? random.nextInt(4) : Search.ANY_PRICE);
+            random.nextInt(4) == 0 ? random.nextInt(4) : MarketSearch.ANY_PRICE);
     byte[] subscribe = new Market(0, _ -> 1).subscribe(pin[0], pin[1], wish).record();
     long after = random.nextInt(3) == 0 && !live.isEmpty() ? anyLive() : 0;
     Reach reach = random.nextInt(3) == 0 ? reachOfAPost(pin) : Reach.EVERYWHERE;
     return new Asked(new Question(subscribe, after, reach, 1 + random.nextInt(32)), wish);
   }
 
-  List<Match> nearest(Asked asked, int shards) {
+  List<StoredMatch> nearest(Asked asked, int shards) {
     Question question = asked.question();
-    Search.Wish wish = asked.wish();
+    MarketSearch.Wish wish = asked.wish();
     int latE7 = Records.latE7(question.subscribe(), 0);
     int lonE7 = Records.lonE7(question.subscribe(), 0);
-    List<Match> matches = new ArrayList<>();
+    List<StoredMatch> matches = new ArrayList<>();
     live.tailMap(question.after(), false)
         .forEach(
             (position, post) -> {
@@ -130,15 +130,17 @@ final class Truth {
               if (wish.keywords().stream().anyMatch(post::mentions)
                   && wish.all().stream().allMatch(each -> each.stream().anyMatch(post::mentions))
                   && wish.none().stream().noneMatch(post::mentions)
-                  && (wish.mostPrice() == Search.ANY_PRICE || post.price() <= wish.mostPrice())
+                  && (wish.mostPrice() == MarketSearch.ANY_PRICE
+                      || post.price() <= wish.mostPrice())
                   && rank <= wish.cap()
                   && question.reach().includes(rank, position)) {
                 int shard = Sharding.ofId(post.id().getBytes(UTF_8), shards);
-                matches.add(new Match(rank, position, post.latE7(), post.lonE7(), shard));
+                matches.add(new StoredMatch(rank, position, post.latE7(), post.lonE7(), shard));
               }
             });
     return matches.stream()
-        .sorted(Comparator.comparingDouble(Match::rank).thenComparingLong(Match::position))
+        .sorted(
+            Comparator.comparingDouble(StoredMatch::rank).thenComparingLong(StoredMatch::position))
         .limit(question.count())
         .toList();
   }

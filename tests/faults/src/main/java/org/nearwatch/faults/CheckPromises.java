@@ -10,15 +10,15 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.faults.aim.Aim;
-import org.nearwatch.faults.aim.Machine;
+import org.nearwatch.faults.aim.MachineProcesses;
 import org.nearwatch.faults.aim.Striker;
 import org.nearwatch.faults.check.Promises;
 import org.nearwatch.faults.check.Verdict;
-import org.nearwatch.faults.history.History;
-import org.nearwatch.faults.record.Gateways;
-import org.nearwatch.faults.record.Json;
+import org.nearwatch.faults.history.RunHistory;
+import org.nearwatch.faults.record.ApiJson;
+import org.nearwatch.faults.record.ClientWarmUp;
+import org.nearwatch.faults.record.RandomGateways;
 import org.nearwatch.faults.record.Recorder;
-import org.nearwatch.faults.record.WarmUp;
 import picocli.CommandLine;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -109,7 +109,7 @@ public final class CheckPromises implements Callable<Integer> {
     int arrivals;
 
     /** Returns the aims that were not hit. */
-    List<Aim> carryOut(Machine machine, Gateways gateways, Recorder recorder)
+    List<Aim> carryOut(MachineProcesses machine, RandomGateways gateways, Recorder recorder)
         throws InterruptedException {
       var pace =
           new Striker.Pace(
@@ -139,10 +139,10 @@ public final class CheckPromises implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, GeneralSecurityException, InterruptedException {
-    Machine machine = kills == null ? null : Machine.read(kills.dir);
+    MachineProcesses machine = kills == null ? null : MachineProcesses.read(kills.dir);
     List<Aim> missed = List.of();
-    History history;
-    try (var gateways = new Gateways(urls, token, authority);
+    RunHistory history;
+    try (var gateways = new RandomGateways(urls, token, authority);
         var recorder = new Recorder(gateways, seed)) {
       var greeting = gateways.call("GET", "/v1/cluster", "");
       if (greeting.statusCode() != 200) {
@@ -150,11 +150,12 @@ public final class CheckPromises implements Callable<Integer> {
         return CommandLine.ExitCode.USAGE;
       }
       if (healthy) {
-        WarmUp.run(gateways);
+        ClientWarmUp.run(gateways);
         recorder.subscribeFirst(Duration.ofSeconds(settleSeconds));
       }
       System.out.println("load begins at " + recorder.history().timeOfDay(System.nanoTime()));
-      var _ = recorder.followChanges(parts, Json.parse(greeting.body()).path("position").asLong());
+      var _ =
+          recorder.followChanges(parts, ApiJson.parse(greeting.body()).path("position").asLong());
       urls.forEach(recorder::askHealth);
       recorder.start(rate, surge);
       long start = System.nanoTime();

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.faults.aim.Aim;
-import org.nearwatch.faults.aim.Machine;
+import org.nearwatch.faults.aim.MachineProcesses;
 import org.nearwatch.faults.aim.Striker;
-import org.nearwatch.faults.history.History;
+import org.nearwatch.faults.history.RunHistory;
 
 /** Each kill is shown to have come while the work was unfinished, and is repeated otherwise. */
 class AimedKillsIT {
@@ -18,7 +18,7 @@ class AimedKillsIT {
       load.awaitService();
       var striker =
           new Striker(
-              new Machine(cluster.dir, cluster.nodes),
+              new MachineProcesses(cluster.dir, cluster.nodes),
               cluster.gateways,
               load.recorder,
               new Striker.Pace(Programs.PATIENCE, Duration.ZERO, 1000),
@@ -27,7 +27,7 @@ class AimedKillsIT {
         assertThat(striker.strike(aim)).as("a hit of %s", aim).isTrue();
       }
       load.assertPromisesKept();
-      assertThat(load.history.streams).noneMatch(History.Stream::broken);
+      assertThat(load.history.streams).noneMatch(RunHistory.Stream::broken);
     }
   }
 }

@@ -14,7 +14,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.nearwatch.faults.record.Json;
+import org.nearwatch.faults.record.ApiJson;
 
 /** The operator's procedure for a backup and a restore, with results held to brute force. */
 class BackupIT {
@@ -143,7 +143,7 @@ class BackupIT {
   }
 
   static long end(Path backup) throws IOException {
-    return Json.parse(Files.readString(backup.resolve("backup.json"))).path("position").asLong();
+    return ApiJson.parse(Files.readString(backup.resolve("backup.json"))).path("position").asLong();
   }
 
   static String refusal(List<String> command) throws Exception {

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.nearwatch.faults.check.Promises;
 import org.nearwatch.faults.check.Verdict;
 import org.nearwatch.faults.history.Event;
-import org.nearwatch.faults.history.History;
+import org.nearwatch.faults.history.RunHistory;
 
 class ChangesIT {
   @Test
@@ -45,7 +45,7 @@ class ChangesIT {
     }
   }
 
-  private static Verdict judge(History history) {
+  private static Verdict judge(RunHistory history) {
     return Promises.judge(history, List.of(Promises.ALL_CHANGES_MISS_NOTHING)).getFirst();
   }
 
@@ -61,13 +61,13 @@ class ChangesIT {
   /** Every part gets past all that has been acknowledged. */
   private static void awaitProgress(Load load, LongSupplier progress) throws Exception {
     load.awaitService();
-    long owed = load.history.acks.stream().mapToLong(History.Ack::position).max().orElseThrow();
+    long owed = load.history.acks.stream().mapToLong(RunHistory.Ack::position).max().orElseThrow();
     await("all changes to reach " + owed, () -> progress.getAsLong() >= owed);
   }
 
   /** Of each connection. */
-  private static void loseFirstChange(History history) {
-    for (History.Changes stream : history.changes) {
+  private static void loseFirstChange(RunHistory history) {
+    for (RunHistory.Changes stream : history.changes) {
       List<Event> events = stream.events();
       events.stream().filter(Event.Delta.class::isInstance).findFirst().ifPresent(events::remove);
     }

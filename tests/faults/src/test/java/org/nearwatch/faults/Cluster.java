@@ -18,8 +18,8 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
-import org.nearwatch.faults.record.Gateways;
-import org.nearwatch.faults.record.Json;
+import org.nearwatch.faults.record.ApiJson;
+import org.nearwatch.faults.record.RandomGateways;
 
 /** A cluster of real processes on loopback, started by {@code nearwatch up}. */
 final class Cluster implements AutoCloseable {
@@ -39,7 +39,7 @@ final class Cluster implements AutoCloseable {
   final Path dir;
   final List<NodeProcess> nodes = new CopyOnWriteArrayList<>();
   final List<URI> urls = new ArrayList<>();
-  final Gateways gateways;
+  final RandomGateways gateways;
   private final Path keys;
   private final FileChannel portLock;
   private final Process up;
@@ -85,7 +85,7 @@ final class Cluster implements AutoCloseable {
 
   /** Such a file at {@link #PORT}, with two store nodes on the next ports. */
   static String withStores(String description) {
-    JsonNode file = Json.parse(description);
+    JsonNode file = ApiJson.parse(description);
     for (int i = 1; i <= 2; i++) {
       file.withArrayProperty("nodes")
           .addObject()
@@ -141,7 +141,7 @@ final class Cluster implements AutoCloseable {
     try {
       await("up to be ready", () -> !up.isAlive() || Files.readString(output).contains(ready));
       assertThat(output).content().contains(ready);
-      JsonNode manifest = Json.parse(Files.readString(dir.resolve("cluster.json")));
+      JsonNode manifest = ApiJson.parse(Files.readString(dir.resolve("cluster.json")));
       for (JsonNode listing : manifest.required("nodes")) {
         nodes.add(new NodeProcess(listing));
       }
@@ -153,10 +153,10 @@ final class Cluster implements AutoCloseable {
     }
   }
 
-  Gateways connect() throws Exception {
+  RandomGateways connect() throws Exception {
     return keys == null
-        ? new Gateways(urls, null, null)
-        : new Gateways(urls, token(keys, "operate"), keys.resolve("ca.crt"));
+        ? new RandomGateways(urls, null, null)
+        : new RandomGateways(urls, token(keys, "operate"), keys.resolve("ca.crt"));
   }
 
   static String token(Path keys, String kind) throws IOException {
@@ -207,7 +207,7 @@ final class Cluster implements AutoCloseable {
           answer[0] = response.body();
           return response.statusCode() / 100 == 2;
         });
-    return Json.parse(answer[0]);
+    return ApiJson.parse(answer[0]);
   }
 
   JsonNode awaitStatus(String what, Predicate<JsonNode> condition) throws Exception {
@@ -215,7 +215,7 @@ final class Cluster implements AutoCloseable {
         () -> what + " in " + lastStatus,
         () -> {
           var answer = gateways.call("GET", "/v1/cluster", "");
-          lastStatus = Json.parse(answer.body());
+          lastStatus = ApiJson.parse(answer.body());
           return answer.statusCode() == 200 && condition.test(lastStatus);
         });
     return lastStatus;

@@ -13,7 +13,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.nearwatch.faults.record.Gateways;
+import org.nearwatch.faults.record.RandomGateways;
 
 /**
  * One token sends posts that take the router milliseconds each, on more connections than the
@@ -37,7 +37,7 @@ class FloodIT {
     Programs.run(Programs.nearwatch(List.of("keys", keys.toString())));
     try (var cluster = new Cluster(dir, Cluster.PORT, Cluster.SMALLEST + " --stores 2", 256, keys);
         var flooder =
-            new Gateways(cluster.urls, Cluster.token(keys, "post"), keys.resolve("ca.crt"))) {
+            new RandomGateways(cluster.urls, Cluster.token(keys, "post"), keys.resolve("ca.crt"))) {
       subscribeToNearMisses(cluster);
       try (var load = new Load(cluster)) {
         load.awaitService();
@@ -56,7 +56,7 @@ class FloodIT {
     }
   }
 
-  private void floodBeside(Load load, Gateways flooder) throws Exception {
+  private void floodBeside(Load load, RandomGateways flooder) throws Exception {
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       for (int i = 0; i < CONNECTIONS; i++) {
         var _ = threads.submit(() -> flood(flooder));
@@ -98,7 +98,7 @@ class FloodIT {
         .formatted(first, keywords);
   }
 
-  private Void flood(Gateways flooder) throws InterruptedException {
+  private Void flood(RandomGateways flooder) throws InterruptedException {
     String post =
         "{\"op\":\"post\",\"lat\":0,\"lon\":0,\"text\":\"%s\"}\n"
             .formatted(String.join(" ", words));

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.nearwatch.faults.record.Json;
+import org.nearwatch.faults.record.ApiJson;
 
 /** Real heaps of 256 MiB are filled as far as the gateways allow. */
 class FullMatchersIT {
@@ -101,6 +101,6 @@ class FullMatchersIT {
   }
 
   private static List<JsonNode> batch(Cluster cluster, String lines) throws Exception {
-    return cluster.answer("POST", "/v1/batch", lines).body().lines().map(Json::parse).toList();
+    return cluster.answer("POST", "/v1/batch", lines).body().lines().map(ApiJson::parse).toList();
   }
 }

@@ -32,7 +32,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.faults.Shapes.Batch;
 import org.nearwatch.faults.Shapes.Write;
-import org.nearwatch.faults.record.Json;
+import org.nearwatch.faults.record.ApiJson;
 
 /**
  * Nodes with 128 MiB of heap get the costliest valid writes, beside readers that keep up and
@@ -162,7 +162,7 @@ class HostileLoadIT {
             if (got.get(i).contains("\"error\"") && !got.get(i).contains("no room")) {
               refusal[0] = got.get(i);
             } else {
-              answers[open.get(i)] = Json.parse(got.get(i));
+              answers[open.get(i)] = ApiJson.parse(got.get(i));
             }
           }
           return Stream.of(answers).allMatch(Objects::nonNull);
@@ -241,7 +241,7 @@ class HostileLoadIT {
   }
 
   private void onChange(String line) {
-    JsonNode data = Json.parse(line.substring("data: ".length()));
+    JsonNode data = ApiJson.parse(line.substring("data: ".length()));
     if (data.has("added")) {
       notified
           .computeIfAbsent(data.required("id").asText(), _ -> ConcurrentHashMap.newKeySet())
@@ -275,7 +275,7 @@ class HostileLoadIT {
             assertThat(response.statusCode()).as(answer[0]).isIn(200, 429, 503);
             return response.statusCode() == 200;
           });
-      assertThat(positions(Json.parse(answer[0]).required("matches")))
+      assertThat(positions(ApiJson.parse(answer[0]).required("matches")))
           .as("the result of %s", entry.getKey())
           .isEqualTo(entry.getValue());
     }

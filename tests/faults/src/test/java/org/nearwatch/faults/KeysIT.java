@@ -30,7 +30,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
-import org.nearwatch.faults.record.Gateways;
+import org.nearwatch.faults.record.RandomGateways;
 
 /** A cluster with keys serves its own, and no one else. */
 class KeysIT {
@@ -122,14 +122,14 @@ class KeysIT {
   }
 
   private static int status(String method, String path, String token) throws Exception {
-    try (var caller = new Gateways(cluster.urls, token, keys.resolve("ca.crt"))) {
+    try (var caller = new RandomGateways(cluster.urls, token, keys.resolve("ca.crt"))) {
       return caller.call(method, path, "").statusCode();
     }
   }
 
   private static String greet(int port, KeyManager[] identity) throws Exception {
     SSLContext tls = SSLContext.getInstance("TLS");
-    tls.init(identity, Gateways.trusting(keys.resolve("ca.crt")).getTrustManagers(), null);
+    tls.init(identity, RandomGateways.trusting(keys.resolve("ca.crt")).getTrustManagers(), null);
     var socket = (SSLSocket) tls.getSocketFactory().createSocket(LOOPBACK, port);
     SSLParameters parameters = socket.getSSLParameters();
     parameters.setApplicationProtocols(new String[] {"h2"});

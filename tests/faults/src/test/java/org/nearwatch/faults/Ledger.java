@@ -20,7 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
-import org.nearwatch.faults.record.Json;
+import org.nearwatch.faults.record.ApiJson;
 
 /**
  * Every write that a cluster has acknowledged, in order, and the checks that follow from them. It
@@ -56,7 +56,7 @@ final class Ledger {
   static Ledger read(Path file) throws IOException {
     var ledger = new Ledger();
     Files.readAllLines(file).stream()
-        .map(Json::parse)
+        .map(ApiJson::parse)
         .forEach(line -> ledger.entries.add(entry(line.required("write"), line)));
     return ledger;
   }
@@ -152,8 +152,8 @@ final class Ledger {
     var answer = cluster.answer("GET", path, "");
     assertThat(answer.statusCode()).as("%s", entry).isEqualTo(live ? 200 : 404);
     if (live) {
-      assertThat(Json.parse(answer.body()).path("position").asLong()).isEqualTo(entry.position);
-      assertShows(Json.parse(answer.body()), entry, "op", "key");
+      assertThat(ApiJson.parse(answer.body()).path("position").asLong()).isEqualTo(entry.position);
+      assertShows(ApiJson.parse(answer.body()), entry, "op", "key");
     }
     return entry;
   }
@@ -179,7 +179,7 @@ final class Ledger {
     for (Entry subscribe : live()) {
       var answer = cluster.answer("GET", "/v1/subscriptions/" + subscribe.id + query, "");
       assertThat(answer.statusCode()).as("%s: %s", subscribe, answer.body()).isEqualTo(200);
-      JsonNode result = Json.parse(answer.body());
+      JsonNode result = ApiJson.parse(answer.body());
       assertThat(result.path("since").asLong()).isEqualTo(subscribe.position);
       assertShows(result, subscribe, "op", "key");
       List<Entry> nearest = nearest(subscribe, posts);
@@ -222,7 +222,7 @@ final class Ledger {
       var page = cluster.answer("GET", "/v1/feed?after=" + last, "");
       assertThat(page.statusCode()).as(page.body()).isEqualTo(200);
       assertThat(page.body()).as("the feed after %d", last).isNotEmpty();
-      for (JsonNode line : page.body().lines().map(Json::parse).toList()) {
+      for (JsonNode line : page.body().lines().map(ApiJson::parse).toList()) {
         assertThat(line.path("position").asLong()).isEqualTo(rest.get(at).position);
         assertShows(line, rest.get(at++));
       }
@@ -287,7 +287,7 @@ final class Ledger {
         List<String> settled =
             body.lines().takeWhile(line -> !(edits && line.contains("\"status\":503"))).toList();
         assertThat(settled).as(body).isNotEmpty().noneMatch(line -> line.contains("\"error\""));
-        settled.stream().map(Json::parse).forEach(answers::add);
+        settled.stream().map(ApiJson::parse).forEach(answers::add);
         rest = rest.subList(settled.size(), rest.size());
       }
     }

@@ -8,8 +8,8 @@ import java.util.function.LongSupplier;
 import org.nearwatch.faults.check.Promises;
 import org.nearwatch.faults.check.Verdict;
 import org.nearwatch.faults.history.Event;
-import org.nearwatch.faults.history.History;
-import org.nearwatch.faults.record.Gateways;
+import org.nearwatch.faults.history.RunHistory;
+import org.nearwatch.faults.record.RandomGateways;
 import org.nearwatch.faults.record.Recorder;
 
 /** Clients that use a cluster while a test harms it, and are judged at the end. */
@@ -20,8 +20,8 @@ final class Load implements AutoCloseable {
   private static final long SEED = 1;
 
   final Recorder recorder;
-  final Gateways gateways;
-  final History history;
+  final RandomGateways gateways;
+  final RunHistory history;
 
   /** How far every part of all changes has come. */
   final LongSupplier changesProgress;
@@ -44,7 +44,8 @@ final class Load implements AutoCloseable {
         "reads to be answered",
         () ->
             history.reads.stream()
-                    .filter(read -> read.sentNanos() > now && read.floor() == History.DEFAULT_FLOOR)
+                    .filter(
+                        read -> read.sentNanos() > now && read.floor() == RunHistory.DEFAULT_FLOOR)
                     .count()
                 >= 10);
   }

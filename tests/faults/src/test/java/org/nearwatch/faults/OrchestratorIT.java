@@ -19,7 +19,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
-import org.nearwatch.faults.record.Json;
+import org.nearwatch.faults.record.ApiJson;
 
 /**
  * Nodes have host names, and are replaced in turn on new IP addresses, each as soon as the last
@@ -62,7 +62,7 @@ class OrchestratorIT {
   }
 
   private Path describe() throws IOException {
-    JsonNode file = Json.parse(Cluster.description(Cluster.PORT, ""));
+    JsonNode file = ApiJson.parse(Cluster.description(Cluster.PORT, ""));
     for (JsonNode node : file.required("nodes")) {
       String name = node.required("name").asText();
       addresses.put(name, "127.0.0.1");

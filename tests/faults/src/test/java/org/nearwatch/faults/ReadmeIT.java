@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
-import org.nearwatch.faults.record.Json;
+import org.nearwatch.faults.record.ApiJson;
 
 /** Types the README's walk-through into a shell in the unpacked package. Only the port differs. */
 class ReadmeIT {
@@ -26,7 +26,7 @@ class ReadmeIT {
     try (var cluster = Cluster.withDefaultStores("read me", "--matchers 2")) {
       String printed = Programs.run(shell("exec 2>/dev/null\n" + blocks.get(0) + blocks.get(1)));
       List<JsonNode> reads =
-          printed.lines().filter(line -> line.contains("\"since\"")).map(Json::parse).toList();
+          printed.lines().filter(line -> line.contains("\"since\"")).map(ApiJson::parse).toList();
       assertThat(reads)
           .map(read -> read.path("matches").findValuesAsText("text"))
           .containsExactly(

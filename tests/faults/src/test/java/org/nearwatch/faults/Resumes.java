@@ -9,7 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.nearwatch.faults.record.Json;
+import org.nearwatch.faults.record.ApiJson;
 
 /** What a resting cluster sends, up to the first progress, to clients that name a position. */
 final class Resumes {
@@ -49,7 +49,7 @@ final class Resumes {
       return lines
           .takeWhile(line -> !line.matches("event: ?progress"))
           .filter(line -> line.startsWith("data:"))
-          .map(line -> Json.parse(line.substring("data:".length())))
+          .map(line -> ApiJson.parse(line.substring("data:".length())))
           .collect(toMap(event -> event.required("id").asText(), Resumes::positions));
     }
   }

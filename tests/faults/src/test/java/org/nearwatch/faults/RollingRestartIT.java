@@ -9,8 +9,8 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.nearwatch.faults.history.History;
-import org.nearwatch.faults.record.Gateways;
+import org.nearwatch.faults.history.RunHistory;
+import org.nearwatch.faults.record.RandomGateways;
 
 /** An upgrade: every node is stopped with SIGTERM and started again, one at a time. */
 class RollingRestartIT {
@@ -35,7 +35,7 @@ class RollingRestartIT {
       }
       // An operator who forgets the drain costs writers an election's wait, and no more.
       restart(cluster.busiest("log"), cluster);
-      assertThat(load.history.streams).isNotEmpty().noneMatch(History.Stream::broken);
+      assertThat(load.history.streams).isNotEmpty().noneMatch(RunHistory.Stream::broken);
       for (NodeProcess gateway : gateways) {
         restartBehindLoadBalancer(gateway, cluster, load);
         load.awaitService();
@@ -94,7 +94,7 @@ class RollingRestartIT {
   private static void restartBehindLoadBalancer(NodeProcess gateway, Cluster cluster, Load load)
       throws Exception {
     URI url = cluster.url(gateway);
-    try (var probe = new Gateways(List.of(url), null, null)) {
+    try (var probe = new RandomGateways(List.of(url), null, null)) {
       cluster.drain(gateway);
       await("unreadiness", () -> probe.call("GET", "/readyz", "").statusCode() == 503);
       load.gateways.leaveOut(url);

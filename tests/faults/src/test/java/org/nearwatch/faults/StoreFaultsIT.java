@@ -6,8 +6,8 @@ import static org.nearwatch.faults.Programs.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.nearwatch.faults.history.History;
-import org.nearwatch.faults.history.Write;
+import org.nearwatch.faults.history.ClientWrite;
+import org.nearwatch.faults.history.RunHistory;
 
 /** Store nodes die and lose their disks while posts are put, withdrawn and expire. */
 class StoreFaultsIT {
@@ -48,7 +48,7 @@ class StoreFaultsIT {
       assertThat(refilled.path("copies_fetched_total").asInt()).as("fetched").isPositive();
       assertThat(status.findValues("fills_total")).as("fills").anyMatch(it -> it.asInt() > 0);
       assertThat(load.history.removals)
-          .extracting(History.Removal::reason)
+          .extracting(RunHistory.Removal::reason)
           .contains("withdrawn", "replaced", "expired");
     }
   }
@@ -61,7 +61,7 @@ class StoreFaultsIT {
         "posts to be put",
         () ->
             load.history.acks.stream()
-                    .filter(ack -> ack.sentNanos() > now && ack.write() instanceof Write.Put)
+                    .filter(ack -> ack.sentNanos() > now && ack.write() instanceof ClientWrite.Put)
                     .count()
                 >= 4 * EDITS_PER_SECOND);
   }

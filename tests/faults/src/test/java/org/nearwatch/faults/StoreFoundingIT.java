@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.nearwatch.faults.record.Json;
+import org.nearwatch.faults.record.ApiJson;
 
 /** The backups of releases that had no store, restored onto store nodes. */
 class StoreFoundingIT {
@@ -71,7 +71,7 @@ class StoreFoundingIT {
     Path dir = unpack("backup-words-0.3.0");
     assertThat(BackupIT.refusal(restore(dir, "--lifetime=1"))).contains("would have expired");
     long takenAt =
-        Json.parse(Files.readString(dir.resolve("backup/backup.json")))
+        ApiJson.parse(Files.readString(dir.resolve("backup/backup.json")))
             .required("taken_at_millis")
             .asLong();
     long expiry;
@@ -109,7 +109,7 @@ class StoreFoundingIT {
   }
 
   private static List<JsonNode> results(Path dir) throws IOException {
-    return Files.readAllLines(dir.resolve("results.ndjson")).stream().map(Json::parse).toList();
+    return Files.readAllLines(dir.resolve("results.ndjson")).stream().map(ApiJson::parse).toList();
   }
 
   private static List<JsonNode> matches(Cluster cluster, List<JsonNode> results, long position) {
@@ -118,7 +118,7 @@ class StoreFoundingIT {
         result -> {
           String path =
               "/v1/subscriptions/" + result.required("id").asText() + "?min_position=" + position;
-          return Json.parse(cluster.answer("GET", path, "").body()).required("matches");
+          return ApiJson.parse(cluster.answer("GET", path, "").body()).required("matches");
         });
   }
 

@@ -9,7 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.nearwatch.faults.record.Json;
+import org.nearwatch.faults.record.ApiJson;
 
 /** Store nodes as real processes, over TLS. */
 class StoreNodesIT {
@@ -55,7 +55,7 @@ class StoreNodesIT {
             .isEqualTo("bike " + i);
       }
       JsonNode listed =
-          Json.parse(cluster.answer("GET", "/v1/subscriptions?owner=anna", "").body());
+          ApiJson.parse(cluster.answer("GET", "/v1/subscriptions?owner=anna", "").body());
       assertThat(listed.findValuesAsText("id")).containsExactly(id);
       cluster.awaitStatus(
           "the risk",

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.nearwatch.faults.record.Json;
+import org.nearwatch.faults.record.ApiJson;
 
 /**
  * The stopped cluster of each release, made by {@link StoreCluster}, which every build must open.
@@ -68,7 +68,7 @@ class StoredClusterIT {
   static Cluster open(Path dir, long retentionBytes, int checkpointMillis, int port)
       throws Exception {
     Path file = dir.resolve(DESCRIPTION);
-    JsonNode description = Json.parse(Files.readString(file));
+    JsonNode description = ApiJson.parse(Files.readString(file));
     description
         .withObject("settings")
         .put("retention_bytes", retentionBytes)

@@ -8,9 +8,9 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.engine.Engine;
-import org.nearwatch.matcher.disk.Checkpoint;
 import org.nearwatch.matcher.disk.Claims;
-import org.nearwatch.matcher.disk.Snapshot;
+import org.nearwatch.matcher.disk.CopySnapshot;
+import org.nearwatch.matcher.disk.GroupCheckpoint;
 import org.nearwatch.matcher.disk.Storage;
 import org.nearwatch.matcher.disk.Thoroughness;
 import org.nearwatch.testkit.SimWorld;
@@ -35,7 +35,8 @@ final class MatcherFilesTarget implements Target {
             storage.bodies().put(++position, record, 0, record.length);
           }
           var snapshot =
-              new Snapshot(1, position, 0, null, state, state.length, engine.referencedPositions());
+              new CopySnapshot(
+                  1, position, 0, null, state, state.length, engine.referencedPositions());
           storage.save(snapshot, 1, _ -> {}, () -> {});
         });
     world.await("a checkpoint", 1000, () -> world.node(MATCHER).disk().list().equals(FILES));
@@ -64,7 +65,7 @@ final class MatcherFilesTarget implements Target {
   }
 
   private static void use(Storage storage) {
-    for (Checkpoint checkpoint : storage.checkpoints()) {
+    for (GroupCheckpoint checkpoint : storage.checkpoints()) {
       storage.load(checkpoint, Engine::read, _ -> {}, _ -> {});
       long[] positions = checkpoint.bodies().toArray();
       storage.bodies().fetch(positions, _ -> {});

@@ -15,7 +15,7 @@ import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
-import org.nearwatch.delivery.Limits;
+import org.nearwatch.delivery.DeliveryLimits;
 import org.nearwatch.gateway.GatewayNode;
 import org.nearwatch.log.LogNode;
 import org.nearwatch.log.ModelConsensus;
@@ -88,7 +88,7 @@ final class Stage {
           case GATEWAY ->
               Users.attach(
                   env,
-                  new GatewayNode(env, cluster, self, Limits.DEFAULT),
+                  new GatewayNode(env, cluster, self, DeliveryLimits.DEFAULT),
                   tally,
                   !cluster.withRole(Role.STORE).isEmpty());
         };

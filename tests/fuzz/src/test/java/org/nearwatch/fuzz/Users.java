@@ -24,8 +24,8 @@ import org.nearwatch.core.record.Value;
 import org.nearwatch.core.record.Where;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.delivery.EventSink;
-import org.nearwatch.delivery.Post;
 import org.nearwatch.delivery.ReadOutcome;
+import org.nearwatch.delivery.SharedPost;
 import org.nearwatch.delivery.Watching;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
@@ -168,7 +168,7 @@ final class Users implements EventSink {
     }
   }
 
-  private void show(String kind, List<Post> matches) {
+  private void show(String kind, List<SharedPost> matches) {
     matches.forEach(post -> show(kind, post.record(), Records.POST));
   }
 
@@ -187,7 +187,7 @@ final class Users implements EventSink {
   }
 
   @Override
-  public void result(int index, long position, long[] order, List<Post> matches) {
+  public void result(int index, long position, long[] order, List<SharedPost> matches) {
     show("result", matches);
   }
 

@@ -33,7 +33,7 @@ public final class LogFilesTarget implements Target {
   private static final Settings SETTINGS =
       Settings.DEFAULTS.with(Setting.RETRY_WINDOW_POSITIONS, 1000);
   private static final List<String> SEGMENTS =
-      List.of(Checkpoint.KEYS + "0".repeat(16), Checkpoint.TICKS + "0".repeat(16));
+      List.of(LogCheckpoint.KEYS + "0".repeat(16), LogCheckpoint.TICKS + "0".repeat(16));
   private static final Address SOURCE = new Address("source", 1);
 
   private final WireWriter counters = new WireWriter();
@@ -49,7 +49,7 @@ public final class LogFilesTarget implements Target {
     apply(ledger, entry(1, Samples.firstPlan().toRecord()));
     apply(ledger, Entry.leap(0, Rules.proposed(Settings.DEFAULTS), 0));
     write(ledger, 2);
-    Checkpoint checkpoint = ledger.describe();
+    LogCheckpoint checkpoint = ledger.describe();
     WireWriter files = new WireWriter();
     files.list(checkpoint.files(), (file, out) -> out.string(file.name()).varint(file.length()));
     byte[] state = Arrays.copyOf(checkpoint.state(), checkpoint.state().length - counters.size());
@@ -70,7 +70,7 @@ public final class LogFilesTarget implements Target {
     SimWorld world = new SimWorld(1);
     Env env = world.node(new Address("log", 1)).boot();
     if (input.length % 2 == 0) {
-      env.disk().writeAtomically(Checkpoint.FILE, checkpoint, checkpoint.length);
+      env.disk().writeAtomically(LogCheckpoint.FILE, checkpoint, checkpoint.length);
       for (int i = 0; i < SEGMENTS.size(); i++) {
         env.disk().writeAtomically(SEGMENTS.get(i), segments.get(i), segments.get(i).length);
       }
@@ -128,7 +128,7 @@ public final class LogFilesTarget implements Target {
       link.send(new WireWriter().bytes(checkpoint));
       return;
     }
-    byte[] segment = segments.get(in.string().startsWith(Checkpoint.KEYS) ? 0 : 1);
+    byte[] segment = segments.get(in.string().startsWith(LogCheckpoint.KEYS) ? 0 : 1);
     if (segment.length == 0) {
       link.close();
     } else {

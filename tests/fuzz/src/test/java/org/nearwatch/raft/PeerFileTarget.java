@@ -54,7 +54,7 @@ public final class PeerFileTarget implements Target {
         gate.decide(
             own,
             store.cluster(),
-            Holdings.NONE,
+            HeldWrites.NONE,
             Map.of("log-2", answer(1), "log-3", answer(2)),
             Set.of());
     if (verdict instanceof StartGate.Resume) {

@@ -15,8 +15,8 @@ import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
-import org.nearwatch.delivery.Post;
 import org.nearwatch.delivery.ReadOutcome;
+import org.nearwatch.delivery.SharedPost;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.GatewayNode;
@@ -115,7 +115,7 @@ final class Bazaar {
   List<Long> result(Subscription subscription) {
     ReadOutcome outcome = read(subscription, GatewayNode.NEWEST);
     assertThat(outcome).isInstanceOf(ReadOutcome.Found.class);
-    return ((ReadOutcome.Found) outcome).matches().stream().map(Post::position).toList();
+    return ((ReadOutcome.Found) outcome).matches().stream().map(SharedPost::position).toList();
   }
 
   List<NodeSpec> holders(Subscription subscription) {

@@ -13,8 +13,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nearwatch.changes.protocol.ChangeProtocol;
 import org.nearwatch.changes.protocol.Part;
-import org.nearwatch.changes.protocol.Protocol;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.wire.WireReader;
@@ -123,7 +123,7 @@ class ChangesTest {
   private static void assertCaught(Promise by, BiFunction<WireReader, WireWriter, WireWriter> bug) {
     Simulation simulation = new Simulation(1);
     notifiers(simulation, 1);
-    int page = Protocol.Reply.PAGE.ordinal();
+    int page = ChangeProtocol.Reply.PAGE.ordinal();
     SimNetwork.Tap tap =
         (from, _, message) ->
             from.host().startsWith(Role.MATCHER.label()) && message[0] == page
@@ -131,7 +131,7 @@ class ChangesTest {
                         new WireReader(message, 1, message.length - 1), new WireWriter().u8(page))
                     .toBytes()
                 : message;
-    simulation.world.network().tap(Protocol.SERVICE.name(), () -> tap);
+    simulation.world.network().tap(ChangeProtocol.SERVICE.name(), () -> tap);
 
     assertThat(catchThrowableOfType(Promise.Broken.class, simulation::run).promise).isEqualTo(by);
   }

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.delivery.EventSink;
-import org.nearwatch.delivery.Post;
+import org.nearwatch.delivery.SharedPost;
 
 /** One connection's events, each held to the promises as it arrives. */
 final class CheckedStream implements EventSink {
@@ -110,7 +110,7 @@ final class CheckedStream implements EventSink {
   }
 
   @Override
-  public void result(int index, long at, long[] order, List<Post> matches) {
+  public void result(int index, long at, long[] order, List<SharedPost> matches) {
     advance("stream: result", at);
     Subscription subscription = watched.get(index);
     RESULTS_ARE_EXACT.require(
@@ -144,7 +144,7 @@ final class CheckedStream implements EventSink {
             .filter(post -> Arrays.stream(held).noneMatch(p -> p == post))
             .toArray();
     RESULTS_ARE_EXACT.require(
-        Arrays.equals(owed, matches.stream().mapToLong(Post::position).toArray()),
+        Arrays.equals(owed, matches.stream().mapToLong(SharedPost::position).toArray()),
         () -> subscription + " at " + at + " should come with " + Arrays.toString(owed));
     latest[index] = order.clone();
     shownAt[index] = at;

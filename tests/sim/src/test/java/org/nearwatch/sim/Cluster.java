@@ -23,8 +23,8 @@ import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
+import org.nearwatch.delivery.DeliveryLimits;
 import org.nearwatch.delivery.EventSink;
-import org.nearwatch.delivery.Limits;
 import org.nearwatch.delivery.Watching;
 import org.nearwatch.delivery.client.WatchStream;
 import org.nearwatch.gateway.GatewayNode;
@@ -54,7 +54,7 @@ final class Cluster {
   /** What the matchers have little of, if anything. */
   final @Nullable Room scarce;
 
-  private final Limits limits;
+  private final DeliveryLimits limits;
   private StoreSizes storeSizes;
   private final Dice edits;
   private final UnaryOperator<Settings> fixed;
@@ -101,8 +101,8 @@ final class Cluster {
     Settings settings = fixed.apply(drawn);
     limits =
         dice.oneIn(2)
-            ? Limits.DEFAULT
-            : new Limits(10_000, 10_000, dice.of(2, 8, 1024) << 10, 4 << 10);
+            ? DeliveryLimits.DEFAULT
+            : new DeliveryLimits(10_000, 10_000, dice.of(2, 8, 1024) << 10, 4 << 10);
     world.network().setWritableBytes(dice.of(512, 8 << 10, Link.WRITABLE_BYTES));
     spec =
         new ClusterSpec(

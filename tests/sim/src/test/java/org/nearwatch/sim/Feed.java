@@ -25,7 +25,7 @@ import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.Tick;
-import org.nearwatch.delivery.Post;
+import org.nearwatch.delivery.SharedPost;
 import org.nearwatch.log.SimLog;
 
 /** The truth: all that has been committed, heard before any node has applied it. */
@@ -285,8 +285,8 @@ final class Feed {
                     Arrays.toString(expected)));
   }
 
-  void checkBodies(List<Post> matches) {
-    for (Post post : matches) {
+  void checkBodies(List<SharedPost> matches) {
+    for (SharedPost post : matches) {
       RESULTS_ARE_EXACT.require(
           Arrays.equals(shown(post.record()), shown(record(post.position()))),
           () -> "post " + post.position() + " has another body");

@@ -22,8 +22,8 @@ import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.delivery.EventSink;
-import org.nearwatch.delivery.Post;
 import org.nearwatch.delivery.ReadOutcome;
+import org.nearwatch.delivery.SharedPost;
 import org.nearwatch.delivery.Watching;
 import org.nearwatch.feed.FeedWriter;
 import org.nearwatch.feed.History;
@@ -303,7 +303,7 @@ class ForcedLogTest {
     }
 
     @Override
-    public void result(int index, long at, long[] positions, List<Post> matches) {
+    public void result(int index, long at, long[] positions, List<SharedPost> matches) {
       order.clear();
       matches.forEach(match -> order.add(match.position()));
       position = at;

@@ -21,8 +21,8 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
-import org.nearwatch.delivery.Post;
 import org.nearwatch.delivery.ReadOutcome;
+import org.nearwatch.delivery.SharedPost;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.GatewayNode;
@@ -228,9 +228,9 @@ final class Histories {
   private void read(SubscriptionKey key) {
     ReadOutcome outcome = ask((gateway, answer) -> gateway.read(key, truth.highest(), answer));
     switch (outcome) {
-      case ReadOutcome.Found(long at, _, List<Post> matches) ->
+      case ReadOutcome.Found(long at, _, List<SharedPost> matches) ->
           truth.checkResult(
-              RESULTS_ARE_EXACT, key, at, matches.stream().map(Post::position).toList());
+              RESULTS_ARE_EXACT, key, at, matches.stream().map(SharedPost::position).toList());
       case ReadOutcome.Gone(long at) -> truth.checkFate(key, at, Lineages.Fate.UNSUBSCRIBED);
       case ReadOutcome.Lost(long at) -> truth.checkFate(key, at, Lineages.Fate.LOST);
       case ReadOutcome.Unavailable(String reason) ->

@@ -16,8 +16,8 @@ import org.nearwatch.core.plan.Split;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
-import org.nearwatch.delivery.Post;
 import org.nearwatch.delivery.ReadOutcome;
+import org.nearwatch.delivery.SharedPost;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.Problem;
@@ -254,7 +254,7 @@ class MissingHoldersTest extends FourMatchers {
   private List<Long> matches(SubscriptionKey key) {
     ReadOutcome outcome = read(key);
     assertThat(outcome).isInstanceOf(ReadOutcome.Found.class);
-    return ((ReadOutcome.Found) outcome).matches().stream().map(Post::position).toList();
+    return ((ReadOutcome.Found) outcome).matches().stream().map(SharedPost::position).toList();
   }
 
   /** The log is forced on from before a post that all checkpoints have seen. */

@@ -19,7 +19,7 @@ import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
-import org.nearwatch.delivery.Post;
+import org.nearwatch.delivery.SharedPost;
 import org.nearwatch.gateway.GatewayNode;
 
 /**
@@ -152,7 +152,7 @@ final class Notifier {
     private void check(Page.Change change) {
       SubscriptionKey key = change.key();
       long[] order = change.order();
-      List<Post> added = change.added();
+      List<SharedPost> added = change.added();
       trace.count("changes: change");
       Subscription subscription = feed.subscription(key.position());
       RESULTS_ARE_EXACT.require(
@@ -161,7 +161,7 @@ final class Notifier {
       feed.checkResult(RESULTS_ARE_EXACT, subscription, position, order);
       feed.checkBodies(added);
       for (int i = 0; i < added.size(); i++) {
-        Post post = added.get(i);
+        SharedPost post = added.get(i);
         RESULTS_ARE_EXACT.require(
             (post.position() > after || subscription.hasSpares())
                 && Arrays.stream(order).anyMatch(at -> at == post.position()),
@@ -176,7 +176,8 @@ final class Notifier {
     }
 
     /** No alert is lost: a post that has been a match ever since it was posted is news. */
-    private void checkCause(Subscription subscription, Post post, Cause cause, boolean first) {
+    private void checkCause(
+        Subscription subscription, SharedPost post, Cause cause, boolean first) {
       long at = post.position();
       trace.count("changes: " + cause);
       boolean isYounger = at > subscription.key.position();

@@ -15,8 +15,8 @@ import org.nearwatch.core.io.Address;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.delivery.DeliveryProtocol;
 import org.nearwatch.delivery.Parcels;
-import org.nearwatch.delivery.Protocol;
 import org.nearwatch.log.SimLog;
 import org.nearwatch.routing.RouteTap;
 import org.nearwatch.testkit.SimNetwork;
@@ -135,15 +135,15 @@ final class PlantedBugs {
       byte[] frame = in.array();
       WireWriter out = new WireWriter();
       while (in.hasMore()
-          && frame[in.offset()] != Protocol.COPIES
-          && frame[in.offset()] != Protocol.POSITIONS) {
+          && frame[in.offset()] != DeliveryProtocol.COPIES
+          && frame[in.offset()] != DeliveryProtocol.POSITIONS) {
         int kind = in.u8();
-        if (kind == Protocol.MARK) {
+        if (kind == DeliveryProtocol.MARK) {
           out.u8(kind);
           continue;
         }
         long first = in.varlong();
-        boolean isResult = kind == Protocol.RESULT || kind == Protocol.GAINED;
+        boolean isResult = kind == DeliveryProtocol.RESULT || kind == DeliveryProtocol.GAINED;
         out.u8(kind).varint(isResult && !answered.add(List.of(channel, first)) ? 0 : first);
         int rest = in.offset();
         skipRestOfEntry(in, kind);
@@ -153,12 +153,14 @@ final class PlantedBugs {
     }
 
     private static void skipRestOfEntry(WireReader in, int kind) {
-      if (kind == Protocol.CUT) {
+      if (kind == DeliveryProtocol.CUT) {
         skipNumbers(in, 2);
-      } else if (kind == Protocol.RESULT || kind == Protocol.GAINED || kind == Protocol.FOUND) {
-        in.skip(kind == Protocol.FOUND ? in.varint() : 0);
+      } else if (kind == DeliveryProtocol.RESULT
+          || kind == DeliveryProtocol.GAINED
+          || kind == DeliveryProtocol.FOUND) {
+        in.skip(kind == DeliveryProtocol.FOUND ? in.varint() : 0);
         int count = in.u8();
-        skipNumbers(in, kind == Protocol.GAINED ? 0 : count);
+        skipNumbers(in, kind == DeliveryProtocol.GAINED ? 0 : count);
         for (int bodies = Integer.bitCount(in.varint()); bodies > 0; bodies--) {
           if (in.varint() == 0) {
             skipNumbers(in, 1);

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
-import org.nearwatch.delivery.Post;
 import org.nearwatch.delivery.ReadOutcome;
+import org.nearwatch.delivery.SharedPost;
 import org.nearwatch.gateway.GatewayNode;
 
 /** Users who read one result at a time, by default or with a least position. */
@@ -71,9 +71,9 @@ final class Readers {
   private void check(Subscription subscription, long owed, ReadOutcome outcome) {
     trace.count("read: " + outcome.getClass().getSimpleName());
     switch (outcome) {
-      case ReadOutcome.Found(long position, byte[] subscribe, List<Post> matches) -> {
+      case ReadOutcome.Found(long position, byte[] subscribe, List<SharedPost> matches) -> {
         feed.show(position, owed);
-        long[] order = matches.stream().mapToLong(Post::position).toArray();
+        long[] order = matches.stream().mapToLong(SharedPost::position).toArray();
         feed.checkResult(RESULTS_ARE_EXACT, subscription, position, order);
         feed.checkBodies(matches);
         RESULTS_ARE_EXACT.require(

@@ -13,7 +13,7 @@ import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.delivery.EventSink;
-import org.nearwatch.delivery.Post;
+import org.nearwatch.delivery.SharedPost;
 import org.nearwatch.delivery.Watching;
 import org.nearwatch.gateway.GatewayNode;
 import org.nearwatch.gateway.HistoryGuard;
@@ -104,7 +104,7 @@ final class Resumer {
     }
 
     @Override
-    public void result(int index, long at, long[] order, List<Post> matches) {
+    public void result(int index, long at, long[] order, List<SharedPost> matches) {
       reach(at);
       List<Long> told = Arrays.stream(order).boxed().toList();
       results.put(keys.get(index), told);

@@ -21,8 +21,8 @@ import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
-import org.nearwatch.delivery.Post;
 import org.nearwatch.delivery.ReadOutcome;
+import org.nearwatch.delivery.SharedPost;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.GatewayNode;
@@ -123,7 +123,7 @@ class SmallDisksTest {
       world.await("a read", LIMIT_MILLIS, () -> outcomes.size() > asked);
     } while (!(outcomes.getLast() instanceof ReadOutcome.Found));
     assertThat(((ReadOutcome.Found) outcomes.getLast()).matches())
-        .map(Post::position)
+        .map(SharedPost::position)
         .isEqualTo(
             posts.stream()
                 .filter(post -> post.word() == word)

@@ -50,7 +50,7 @@ public final class Market {
 
     private byte[] record() {
       List<PostFacts.Attribute> attributes =
-          price == Search.ANY_PRICE
+          price == MarketSearch.ANY_PRICE
               ? List.of()
               : List.of(new PostFacts.Attribute("price", new Value(Integer.toString(price))));
       var facts = new PostFacts(false, PostFacts.NEVER, "", attributes);
@@ -59,10 +59,11 @@ public final class Market {
   }
 
   /** The store's answer to a widen, on its way to the log. */
-  public record Answer(Search search, long widen, long readAt, Reach bound, List<Listing> posts) {}
+  public record Answer(
+      MarketSearch search, long widen, long readAt, Reach bound, List<Listing> posts) {}
 
   public final List<Tick> ticks = new ArrayList<>();
-  public final List<Search> searches = new ArrayList<>();
+  public final List<MarketSearch> searches = new ArrayList<>();
   final List<Listing> live = new ArrayList<>();
 
   private final ToIntFunction<SubscriptionKey> groupOf;
@@ -82,11 +83,11 @@ public final class Market {
     return committed;
   }
 
-  public List<Search> searchesAt(long at) {
+  public List<MarketSearch> searchesAt(long at) {
     return searches.stream().filter(search -> search.isLiveAt(at)).toList();
   }
 
-  /** The price may be {@link Search#ANY_PRICE}. */
+  /** The price may be {@link MarketSearch#ANY_PRICE}. */
   public Listing post(int latE7, int lonE7, String words, int price) {
     Listing post = new Listing(position + 1, latE7, lonE7, words, price);
     add(post.record());
@@ -102,8 +103,9 @@ public final class Market {
     live.remove(post);
   }
 
-  public Search subscribe(int latE7, int lonE7, Search.Wish wish) {
-    Search search = new Search(new SubscriptionKey(position + 1, latE7, lonE7, 0, 0), wish);
+  public MarketSearch subscribe(int latE7, int lonE7, MarketSearch.Wish wish) {
+    MarketSearch search =
+        new MarketSearch(new SubscriptionKey(position + 1, latE7, lonE7, 0, 0), wish);
     addStamped(search.record(), search);
     searches.add(search);
     if (wish.existing()) {
@@ -112,18 +114,18 @@ public final class Market {
     return search;
   }
 
-  public void unsubscribe(Search search) {
+  public void unsubscribe(MarketSearch search) {
     addStamped(Records.unsubscribe(search.key), search);
     search.endedAt = position;
   }
 
-  private void addStamped(byte[] record, Search search) {
+  private void addStamped(byte[] record, MarketSearch search) {
     Records.stamp(record, 0, 0, 0, groupOf.applyAsInt(search.key));
     add(record);
   }
 
   /** The search may have ended, or have a widen open. */
-  public void widen(Search search, double rank) {
+  public void widen(MarketSearch search, double rank) {
     SubscriptionKey key = search.key;
     var entry = new Widen.Entry(key.position(), key.latE7(), key.lonE7(), rank, search.terms());
     add(new Widen(groupOf.applyAsInt(key), List.of(entry)).toRecord());
@@ -134,14 +136,14 @@ public final class Market {
   }
 
   /** Whether the search has a widen open that the store has seen. */
-  public boolean awaitsFill(Search search) {
+  public boolean awaitsFill(MarketSearch search) {
     return search.widen != 0 && search.widen <= committed;
   }
 
   /** Reads the store at the end of the last tick, for a search that {@link #awaitsFill}. */
-  public Answer ask(Search search) {
+  public Answer ask(MarketSearch search) {
     int places = search.wish.k() + search.wish.spares();
-    List<Search.Hit> hits =
+    List<MarketSearch.Hit> hits =
         search
             .hitsAt(committed)
             .filter(hit -> hit.rank() <= search.widenRank)
@@ -152,12 +154,12 @@ public final class Market {
             ? Reach.through(search.widenRank)
             : new Reach(hits.getLast().rank(), hits.getLast().post().position);
     return new Answer(
-        search, search.widen, committed, bound, hits.stream().map(Search.Hit::post).toList());
+        search, search.widen, committed, bound, hits.stream().map(MarketSearch.Hit::post).toList());
   }
 
   /** Writes the answer, however old it is, with the posts struck out that have left since. */
   public void fill(Answer answer) {
-    Search search = answer.search;
+    MarketSearch search = answer.search;
     List<Fill.Post> posts =
         answer.posts.stream()
             .map(

@@ -59,7 +59,7 @@ public final class Trade {
   }
 
   private void subscribeOrLeave() {
-    List<Search> live = market.searches.stream().filter(this::goesOn).toList();
+    List<MarketSearch> live = market.searches.stream().filter(this::goesOn).toList();
     if (live.size() >= kind.searches) {
       if (random.nextInt(4) == 0) {
         market.unsubscribe(any(live));
@@ -72,7 +72,7 @@ public final class Trade {
     market.subscribe(
         pin[0],
         pin[1],
-        new Search.Wish(
+        new MarketSearch.Wish(
             k,
             kind.store ? spares : 0,
             kind.store && random.nextInt(3) == 0,
@@ -80,10 +80,10 @@ public final class Trade {
             keywords(1 + random.nextInt(3)),
             Stream.generate(() -> keywords(2)).limit(seldom()).toList(),
             keywords(seldom()),
-            random.nextInt(4) == 0 ? random.nextInt(PRICES) : Search.ANY_PRICE));
+            random.nextInt(4) == 0 ? random.nextInt(PRICES) : MarketSearch.ANY_PRICE));
   }
 
-  private boolean goesOn(Search search) {
+  private boolean goesOn(MarketSearch search) {
     return search.endedAt == Long.MAX_VALUE;
   }
 
@@ -92,8 +92,8 @@ public final class Trade {
   }
 
   private void refill() {
-    List<Search> searches = market.searches;
-    Search search =
+    List<MarketSearch> searches = market.searches;
+    MarketSearch search =
         any(searches.subList(Math.max(0, searches.size() - 2 * kind.searches), searches.size()));
     if (!underWay.isEmpty() && random.nextInt(3) == 0) {
       market.fill(underWay.remove(random.nextInt(underWay.size())));

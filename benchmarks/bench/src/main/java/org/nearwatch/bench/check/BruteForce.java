@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.bench.report.Report.Op;
 import org.nearwatch.bench.report.Report.Stored;
 import org.nearwatch.workload.Attributes;
-import org.nearwatch.workload.Post;
+import org.nearwatch.workload.GeneratedPost;
 import org.nearwatch.workload.Tidewell;
 
 /**
@@ -33,8 +33,9 @@ final class BruteForce {
   private BruteForce() {}
 
   /** Fills in the histories. */
-  static void replay(Tidewell tidewell, Ledger ledger, Departures departures, List<Truth> truths) {
-    var keywords = new Keywords();
+  static void replay(
+      Tidewell tidewell, AckLedger ledger, Departures departures, List<TrueHistory> truths) {
+    var keywords = new KeywordTree();
     int[][] wanted =
         truths.stream()
             .map(t -> Arrays.stream(t.subscription.phrases()).mapToInt(keywords::add).toArray())
@@ -49,10 +50,10 @@ final class BruteForce {
             .forEach(i -> chunk.offerTo(truths.get(i), wanted[i], departures));
       }
     }
-    truths.parallelStream().forEach(Truth::replay);
+    truths.parallelStream().forEach(TrueHistory::replay);
   }
 
-  private static List<List<Stored>> chunks(Ledger ledger) {
+  private static List<List<Stored>> chunks(AckLedger ledger) {
     var chunks = new ArrayList<List<Stored>>();
     int size = CHUNK_POSTS;
     for (Stored run : ledger.runs()) {
@@ -81,7 +82,7 @@ final class BruteForce {
 
     private final int[] mentions;
 
-    Chunk(Tidewell tidewell, List<Stored> runs, Keywords keywords) {
+    Chunk(Tidewell tidewell, List<Stored> runs, KeywordTree keywords) {
       int count = runs.stream().mapToInt(Stored::count).sum();
       positions = new long[count];
       numbers = new long[count];
@@ -95,7 +96,7 @@ final class BruteForce {
       for (Stored run : runs) {
         for (int i = 0; i < run.count(); i++) {
           int index = next++;
-          Post post = tidewell.post(run.number() + i);
+          GeneratedPost post = tidewell.post(run.number() + i);
           Point point = Point.at(post.latE7(), post.lonE7());
           positions[index] = run.positionOf(run.number() + i);
           numbers[index] = run.number() + i;
@@ -124,7 +125,7 @@ final class BruteForce {
       }
     }
 
-    void offerTo(Truth truth, int[] keywords, Departures departures) {
+    void offerTo(TrueHistory truth, int[] keywords, Departures departures) {
       if (positions[positions.length - 1] <= truth.since()
           || positions[0] > truth.checked.droppedAt()) {
         return;
@@ -145,7 +146,7 @@ final class BruteForce {
         if ((i == 0 || post != near.getInt(i - 1))
             && squaredChord <= truth.bound(positions[post])) {
           truth.offer(
-              new Truth.Match(
+              new TrueHistory.Match(
                   squaredChord,
                   departures.arrivalOf(numbers[post]),
                   departures.of(numbers[post], positions[post])));
@@ -153,12 +154,12 @@ final class BruteForce {
       }
     }
 
-    private boolean passes(Truth truth, int post) {
+    private boolean passes(TrueHistory truth, int post) {
       Attributes own = attributes[post];
       return own == null || truth.subscription.filter().passes(own);
     }
 
-    private double squaredChord(Truth truth, int post) {
+    private double squaredChord(TrueHistory truth, int post) {
       return truth.location.squaredChordTo(
           locations[3 * post], locations[3 * post + 1], locations[3 * post + 2]);
     }

@@ -33,7 +33,7 @@ public final class ChangeCheck {
       int catchUpMillis) {}
 
   private final boolean postsExpire;
-  private final Map<Long, List<Watch>> watches;
+  private final Map<Long, List<StreamView>> watches;
   private final ResultCheck results;
   private final Violations violations;
   private final Latencies waits = new Latencies();
@@ -41,7 +41,7 @@ public final class ChangeCheck {
 
   private ChangeCheck(
       boolean postsExpire,
-      Map<Long, List<Watch>> watches,
+      Map<Long, List<StreamView>> watches,
       ResultCheck results,
       Violations violations) {
     this.postsExpire = postsExpire;
@@ -52,14 +52,14 @@ public final class ChangeCheck {
 
   static Summary judge(
       List<Report> reports,
-      List<Truth> truths,
-      Map<Long, List<Watch>> watches,
+      List<TrueHistory> truths,
+      Map<Long, List<StreamView>> watches,
       ResultCheck results,
       Violations violations) {
     var check =
         new ChangeCheck(
             reports.getFirst().workload().market.stock > 0, watches, results, violations);
-    Map<Long, Truth> byNumber =
+    Map<Long, TrueHistory> byNumber =
         truths.stream().collect(Collectors.toMap(truth -> truth.checked.number(), truth -> truth));
     for (Report report : reports) {
       report.following().checked().parallelStream()
@@ -80,7 +80,7 @@ public final class ChangeCheck {
         parts.stream().mapToInt(Following.Part::catchUpMillis).max().orElse(0));
   }
 
-  private void check(Report report, Followed followed, Truth truth) {
+  private void check(Report report, Followed followed, TrueHistory truth) {
     Map<Long, Shown> firstAdded = new HashMap<>();
     for (Shown change : followed.changes()) {
       checked.increment();
@@ -89,10 +89,10 @@ public final class ChangeCheck {
         firstAdded.putIfAbsent(change.bodies()[i], change);
       }
     }
-    for (Change match : truth.changes) {
+    for (PostEvent match : truth.changes) {
       Shown first = firstAdded.get(match.position());
       if (first != null
-          && match.cause() != Change.Cause.EXPIRY
+          && match.cause() != PostEvent.Cause.EXPIRY
           && match.dueMillis() >= report.times().runMillis()) {
         int second = (match.dueMillis() - report.times().runMillis()) / 1000;
         waits.add(second, first.millis() - match.dueMillis(), 1);
@@ -114,18 +114,18 @@ public final class ChangeCheck {
   }
 
   /** Between the results that a watcher held, {@link Departures} may put an expiry too early. */
-  private boolean isKnownAt(Truth truth, long position) {
+  private boolean isKnownAt(TrueHistory truth, long position) {
     return !postsExpire
         || watches.getOrDefault(truth.checked.number(), List.of()).stream()
             .anyMatch(watch -> watch.vouchesFor(position));
   }
 
   private void requireAdded(
-      Truth truth, long after, long at, int progressBefore, Map<Long, Shown> firstAdded) {
+      TrueHistory truth, long after, long at, int progressBefore, Map<Long, Shown> firstAdded) {
     if (at >= truth.checked.droppedAt() || !isKnownAt(truth, at)) {
       return;
     }
-    for (Truth.Match match : truth.resultAt(at)) {
+    for (TrueHistory.Match match : truth.resultAt(at)) {
       Shown first = firstAdded.get(match.position());
       if (match.position() > after && (first == null || first.progressBefore() > progressBefore)) {
         violations.add(

@@ -4,7 +4,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
-import org.nearwatch.bench.check.Change.Cause;
+import org.nearwatch.bench.check.PostEvent.Cause;
 import org.nearwatch.bench.report.Report;
 import org.nearwatch.bench.report.Report.Op;
 import org.nearwatch.bench.report.Report.Shown;
@@ -33,7 +33,7 @@ final class Departures {
 
   private final Tidewell tidewell;
   private final Lives lives;
-  private final Ledger ledger;
+  private final AckLedger ledger;
   private final int runMillis;
   private final int slackMillis;
 
@@ -43,7 +43,7 @@ final class Departures {
   private final Long2LongMap lastHeld = new Long2LongOpenHashMap();
   private final Long2LongMap removesInFeed = new Long2LongOpenHashMap();
 
-  Departures(Tidewell tidewell, Ledger ledger, List<Report> reports, List<Watch> watches) {
+  Departures(Tidewell tidewell, AckLedger ledger, List<Report> reports, List<StreamView> watches) {
     this.tidewell = tidewell;
     this.ledger = ledger;
     lives = tidewell.lives();
@@ -73,7 +73,7 @@ final class Departures {
         .forEach(record -> removesInFeed.put(record.value(), record.position()));
   }
 
-  private void learnFrom(Watch watch) {
+  private void learnFrom(StreamView watch) {
     for (int i = 0; i < watch.view().events().size(); i++) {
       held(watch.view().events().get(i), watch.vouchedThrough(i));
     }
@@ -91,21 +91,21 @@ final class Departures {
     seenBy[index] = Math.max(seenBy[index], position);
   }
 
-  /** Returns the coming of a post that was acknowledged, and otherwise {@link Change#NEVER}. */
-  Change arrivalOf(long number) {
+  /** Returns the coming of a post that was acknowledged, and otherwise {@link PostEvent#NEVER}. */
+  PostEvent arrivalOf(long number) {
     Cause ordinary = lives.isEdit(number) ? Cause.EDIT : Cause.POST;
     return written(Op.POST, number, Schedule.inFlood(number) ? Cause.FLOOD : ordinary, 0);
   }
 
   /** Returns the going of the post at a position, which has this number. */
-  Change of(long number, long position) {
+  PostEvent of(long number, long position) {
     if (!lives.postsLeave()) {
-      return Change.NEVER;
+      return PostEvent.NEVER;
     }
     long listing = lives.listingOf(number);
-    Change sweep = earliestSweep(listing, position);
+    PostEvent sweep = earliestSweep(listing, position);
     long known = removesInFeed.getOrDefault(position, lastHeld.get(position) + 1);
-    Change write = nextWrite(listing, position);
+    PostEvent write = nextWrite(listing, position);
     return removesInFeed.containsKey(position) && isPartOf(write, known)
         ? write
         : write.orEarlier(sweep.at(Math.max(sweep.position(), known)));
@@ -124,31 +124,31 @@ final class Departures {
   /** Tells whether the feed has a reason to remove a post at a position. */
   boolean mayRemove(long post, long position) {
     long number = ledger.postAt(post);
-    if (number == Ledger.NO_POST) {
+    if (number == AckLedger.NO_POST) {
       return false;
     }
     long listing = lives.listingOf(number);
-    Change write = nextWrite(listing, post);
+    PostEvent write = nextWrite(listing, post);
     return isPartOf(write, position)
         || (position < write.position() && position >= earliestSweep(listing, post).position());
   }
 
-  private static boolean isPartOf(Change write, long remove) {
+  private static boolean isPartOf(PostEvent write, long remove) {
     return remove <= write.position() && remove >= write.position() - MOST_REMOVES;
   }
 
-  private Change nextWrite(long listing, long after) {
+  private PostEvent nextWrite(long listing, long after) {
     return lives
         .editsOf(listing)
         .mapToObj(edit -> written(Op.POST, edit, Cause.EDIT, after))
         .reduce(
             written(Op.REMOVE, lives.withdrawalOf(listing), Cause.WITHDRAWAL, after),
-            Change::orEarlier);
+            PostEvent::orEarlier);
   }
 
   /** The cluster also sweeps away an edit that has overtaken its listing's first post. */
-  private Change earliestSweep(long listing, long position) {
-    Change overtaken = written(Op.POST, listing, Cause.EDIT, position);
+  private PostEvent earliestSweep(long listing, long position) {
+    PostEvent overtaken = written(Op.POST, listing, Cause.EDIT, position);
     long dueMillis = tidewell.schedule().expiryMillis(listing, runMillis);
     if (dueMillis - slackMillis >= seenBy.length) {
       return overtaken;
@@ -156,18 +156,18 @@ final class Departures {
     long seen = seenBy[(int) Math.max(0, dueMillis - slackMillis)];
     int sentMillis = arrivalOf(ledger.postAt(position)).dueMillis();
     return overtaken.orEarlier(
-        new Change(
+        new PostEvent(
             Math.max(seen, position) + 1,
             Cause.EXPIRY,
             (int) Math.max(dueMillis, sentMillis),
             lives.inHeap(listing)));
   }
 
-  private Change written(Op op, long number, Cause cause, long after) {
+  private PostEvent written(Op op, long number, Cause cause, long after) {
     Stored run = ledger.of(op, number);
     return run == null || run.positionOf(number) <= after
-        ? Change.NEVER
-        : new Change(
+        ? PostEvent.NEVER
+        : new PostEvent(
             run.positionOf(number),
             cause,
             run.dueMillis(),

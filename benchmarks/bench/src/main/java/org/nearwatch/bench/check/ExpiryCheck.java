@@ -8,7 +8,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.nearwatch.bench.check.Truth.Match;
+import org.nearwatch.bench.check.TrueHistory.Match;
 import org.nearwatch.bench.report.Report.ClusterSample;
 import org.nearwatch.bench.report.Report.Shown;
 import org.nearwatch.bench.report.Report.Stored;
@@ -32,7 +32,7 @@ final class ExpiryCheck {
   private final Map<Long, String> overdue = new TreeMap<>();
   private final Set<Long> seenToLeave = new HashSet<>();
 
-  ExpiryCheck(Ledger ledger, Departures departures, List<ClusterSample> samples) {
+  ExpiryCheck(AckLedger ledger, Departures departures, List<ClusterSample> samples) {
     this.departures = departures;
     unhealthy = samples.stream().filter(sample -> !sample.healthy()).toList();
     int latest = 0;
@@ -43,7 +43,7 @@ final class ExpiryCheck {
   }
 
   /** Takes in what one subscription was shown. */
-  void add(Truth truth, List<Watch> watches) {
+  void add(TrueHistory truth, List<StreamView> watches) {
     for (Match match : truth.matches) {
       if (isOverdue(match.departure()) && !departures.isInFeed(match.position())) {
         overdue.put(
@@ -64,8 +64,8 @@ final class ExpiryCheck {
     overdue.values().forEach(words -> violations.add(Promise.EXPIRES, words));
   }
 
-  private boolean isOverdue(Change departure) {
-    if (departure.cause() != Change.Cause.EXPIRY || departure.equals(Change.NEVER)) {
+  private boolean isOverdue(PostEvent departure) {
+    if (departure.cause() != PostEvent.Cause.EXPIRY || departure.equals(PostEvent.NEVER)) {
       return false;
     }
     int heldMillis = notBefore.floorEntry(departure.position() - 1).getValue();
@@ -74,7 +74,7 @@ final class ExpiryCheck {
         && unhealthy.stream().noneMatch(at -> at.millis() >= since && at.millis() <= heldMillis);
   }
 
-  private static Stream<Shown> shown(Truth truth, List<Watch> watches) {
+  private static Stream<Shown> shown(TrueHistory truth, List<StreamView> watches) {
     return Stream.concat(
         truth.checked.reads().stream(),
         watches.stream()
@@ -86,7 +86,7 @@ final class ExpiryCheck {
   }
 
   /** Tells whether the result at a position would have a match, if that had not left. */
-  private static boolean lacks(Truth truth, long position, Match match) {
+  private static boolean lacks(TrueHistory truth, long position, Match match) {
     List<Match> result = truth.resultAt(position);
     return position >= match.departure().position()
         && (result.size() < truth.subscription.k()

@@ -37,7 +37,10 @@ public final class Gate {
 
   /** The outcome. The run counts if there are no violations. */
   public record Verdict(
-      Violations violations, Coverage coverage, Freshness freshness, ChangeCheck.Summary changes) {}
+      Violations violations,
+      Coverage coverage,
+      ChangeWaits freshness,
+      ChangeCheck.Summary changes) {}
 
   private Gate() {}
 
@@ -45,15 +48,16 @@ public final class Gate {
   public static Verdict judge(List<Report> reports) {
     var tidewell = new Tidewell(reports.getFirst().workload());
     var ledger =
-        new Ledger(reports.stream().flatMap(r -> r.stored().stream()).toList(), tidewell.lives());
-    List<Watch> allWatches =
+        new AckLedger(
+            reports.stream().flatMap(r -> r.stored().stream()).toList(), tidewell.lives());
+    List<StreamView> allWatches =
         reports.stream()
             .flatMap(r -> r.streams().stream())
-            .flatMap(stream -> Watch.allOf(stream).stream())
+            .flatMap(stream -> StreamView.allOf(stream).stream())
             .toList();
     var departures = new Departures(tidewell, ledger, reports, allWatches);
     var violations = new Violations();
-    var feedCheck = new FeedCheck(tidewell, ledger, departures, violations);
+    var feedCheck = new AckCheck(tidewell, ledger, departures, violations);
     long unclaimed = feedCheck.checkPositions();
     for (Report report : reports) {
       violations.addAll(report.violations());
@@ -62,20 +66,20 @@ public final class Gate {
     }
 
     long loadedAt = reports.stream().mapToLong(Gate::loadedAt).min().orElseThrow();
-    List<Truth> truths =
+    List<TrueHistory> truths =
         reports.stream()
             .flatMap(r -> r.checked().stream())
-            .map(c -> new Truth(c, tidewell.subscription(c.number()), loadedAt))
+            .map(c -> new TrueHistory(c, tidewell.subscription(c.number()), loadedAt))
             .toList();
     BruteForce.replay(tidewell, ledger, departures, truths);
-    Map<Long, List<Watch>> watches =
+    Map<Long, List<StreamView>> watches =
         allWatches.stream().collect(groupingBy(watch -> watch.view().number()));
     var resultCheck = new ResultCheck(tidewell, ledger, departures, violations);
-    var freshness = new Freshness(reports.getFirst(), tidewell, violations);
+    var freshness = new ChangeWaits(reports.getFirst(), tidewell, violations);
     truths.parallelStream()
         .forEach(
             truth -> {
-              List<Watch> own = watches.getOrDefault(truth.checked.number(), List.of());
+              List<StreamView> own = watches.getOrDefault(truth.checked.number(), List.of());
               resultCheck.check(truth, own);
               freshness.measure(truth, own);
             });

@@ -3,12 +3,12 @@ package org.nearwatch.bench.check;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import org.nearwatch.bench.check.Truth.Match;
+import org.nearwatch.bench.check.TrueHistory.Match;
 import org.nearwatch.bench.report.Report.Shown;
 import org.nearwatch.bench.report.Violations;
 import org.nearwatch.bench.report.Violations.Promise;
 import org.nearwatch.workload.Attributes;
-import org.nearwatch.workload.Post;
+import org.nearwatch.workload.GeneratedPost;
 import org.nearwatch.workload.Spelling;
 import org.nearwatch.workload.Tidewell;
 
@@ -18,22 +18,22 @@ final class ResultCheck {
   private static final double TIE_METERS = 1e-6;
 
   private final Tidewell tidewell;
-  private final Ledger ledger;
+  private final AckLedger ledger;
   private final Departures departures;
   private final Violations violations;
 
-  ResultCheck(Tidewell tidewell, Ledger ledger, Departures departures, Violations violations) {
+  ResultCheck(Tidewell tidewell, AckLedger ledger, Departures departures, Violations violations) {
     this.tidewell = tidewell;
     this.ledger = ledger;
     this.departures = departures;
     this.violations = violations;
   }
 
-  void check(Truth truth, List<Watch> watches) {
+  void check(TrueHistory truth, List<StreamView> watches) {
     for (Shown read : truth.checked.reads()) {
       checkShown(truth, read, "a read", truth.checked.droppedAt() - 1);
     }
-    for (Watch watch : watches) {
+    for (StreamView watch : watches) {
       List<Shown> events = watch.view().events();
       for (int i = 0; i < events.size() && !watch.isEnd(i); i++) {
         if (checkShown(truth, events.get(i), "an event", truth.checked.droppedAt())) {
@@ -43,10 +43,10 @@ final class ResultCheck {
     }
   }
 
-  boolean checkShown(Truth truth, Shown shown, String source, long lastPosition) {
+  boolean checkShown(TrueHistory truth, Shown shown, String source, long lastPosition) {
     for (int i = 0; i < shown.bodies().length; i += 2) {
       long post = ledger.postAt(shown.bodies()[i]);
-      if (post == Ledger.NO_POST || tidewell.lives().versionOf(post) != shown.bodies()[i + 1]) {
+      if (post == AckLedger.NO_POST || tidewell.lives().versionOf(post) != shown.bodies()[i + 1]) {
         violations.add(
             Promise.STORED_ONCE,
             "%s shows post %d at position %d, where it was not acknowledged"
@@ -67,7 +67,7 @@ final class ResultCheck {
   }
 
   /** A post may come and go between two progress events, so each that follows a change is tried. */
-  private void checkProgress(Truth truth, Watch watch, int event) {
+  private void checkProgress(TrueHistory truth, StreamView watch, int event) {
     Shown shown = watch.view().events().get(event);
     long vouched = watch.vouchedThrough(event);
     if (vouched > truth.checked.droppedAt()) {
@@ -76,7 +76,7 @@ final class ResultCheck {
       return;
     }
     truth.changes.stream()
-        .mapToLong(Change::position)
+        .mapToLong(PostEvent::position)
         .filter(position -> position > shown.position() && position <= vouched)
         .map(position -> watch.progressPositions()[watch.firstProgressFrom(position)])
         .filter(progress -> !agrees(truth, shown.order(), progress))
@@ -87,7 +87,7 @@ final class ResultCheck {
                     Promise.PROGRESS, difference(truth, "a progress", shown.order(), at)));
   }
 
-  private boolean agrees(Truth truth, long[] order, long position) {
+  private boolean agrees(TrueHistory truth, long[] order, long position) {
     List<Match> expected = truth.resultAt(position);
     if (expected.size() != order.length) {
       return false;
@@ -103,15 +103,15 @@ final class ResultCheck {
     return true;
   }
 
-  private boolean tiesWith(Truth truth, long shownPosition, Match expected, long position) {
+  private boolean tiesWith(TrueHistory truth, long shownPosition, Match expected, long position) {
     long number = ledger.postAt(shownPosition);
-    if (number == Ledger.NO_POST
+    if (number == AckLedger.NO_POST
         || shownPosition <= truth.since()
         || departures.of(number, shownPosition).position() <= position) {
       return false;
     }
-    Post shown = tidewell.post(number);
-    Post right = tidewell.post(ledger.postAt(expected.position()));
+    GeneratedPost shown = tidewell.post(number);
+    GeneratedPost right = tidewell.post(ledger.postAt(expected.position()));
     List<String> words = Spelling.of(shown.words());
     boolean mentions =
         Arrays.stream(truth.subscription.phrases())
@@ -125,7 +125,7 @@ final class ResultCheck {
         && Math.abs(meters - Point.meters(expected.squaredChord())) <= TIE_METERS;
   }
 
-  private static String difference(Truth truth, String source, long[] order, long position) {
+  private static String difference(TrueHistory truth, String source, long[] order, long position) {
     return "%s: %s at %d says %s, brute force says %s"
         .formatted(
             name(truth),
@@ -135,7 +135,7 @@ final class ResultCheck {
             truth.resultAt(position).stream().map(Match::position).toList());
   }
 
-  static String name(Truth truth) {
+  static String name(TrueHistory truth) {
     long droppedAt = truth.checked.droppedAt();
     return "subscription %d (%s, k %d, made at %d%s)"
         .formatted(

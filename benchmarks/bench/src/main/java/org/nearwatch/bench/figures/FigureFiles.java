@@ -12,9 +12,9 @@ import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import org.nearwatch.bench.chart.LineChart;
 import org.nearwatch.bench.chart.LineChart.Scale;
-import org.nearwatch.bench.check.Freshness.Kind;
+import org.nearwatch.bench.check.ChangeWaits.Kind;
 import org.nearwatch.bench.figures.ClusterFigures.Window;
-import org.nearwatch.bench.figures.Figures.Second;
+import org.nearwatch.bench.figures.RunFigures.Second;
 import org.nearwatch.bench.report.Latencies.Summary;
 
 /**
@@ -28,7 +28,7 @@ public final class FigureFiles {
   private FigureFiles() {}
 
   /** Writes the four files into a directory that exists. */
-  public static void write(Figures figures, Path directory) throws IOException {
+  public static void write(RunFigures figures, Path directory) throws IOException {
     var json = new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
     ObjectNode tree = json.valueToTree(figures);
     tree.put("version", 1).remove("timeline");
@@ -38,7 +38,7 @@ public final class FigureFiles {
     Files.writeString(directory.resolve("balance.svg"), balanceChart(figures.cluster().windows()));
   }
 
-  private static String timeline(Figures figures) {
+  private static String timeline(RunFigures figures) {
     var csv = new StringBuilder("second,writes,ack_p99_ms,ack_max_ms");
     for (Kind kind : Kind.values()) {
       csv.append(
@@ -56,7 +56,7 @@ public final class FigureFiles {
     return "," + summary.count() + "," + summary.p99() + "," + summary.max();
   }
 
-  private static String freshnessChart(Figures figures) {
+  private static String freshnessChart(RunFigures figures) {
     var chart =
         new LineChart(
             "Freshness: p99 of each second, in milliseconds", TIME_LABEL, Scale.FROM_ZERO);

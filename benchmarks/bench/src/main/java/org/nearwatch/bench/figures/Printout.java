@@ -6,7 +6,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.nearwatch.bench.check.ChangeCheck;
-import org.nearwatch.bench.check.Freshness.Kind;
+import org.nearwatch.bench.check.ChangeWaits.Kind;
 import org.nearwatch.bench.check.Gate.Coverage;
 import org.nearwatch.bench.report.Latencies.Summary;
 import org.nearwatch.bench.report.Report.Counter;
@@ -26,7 +26,7 @@ public final class Printout {
   }
 
   /** Prints everything, and last the headline as a sentence or as JSON. */
-  public void print(Figures figures, boolean json) {
+  public void print(RunFigures figures, boolean json) {
     line("");
     printSetting(figures);
     printWaits(figures);
@@ -52,7 +52,7 @@ public final class Printout {
         });
   }
 
-  private void printSetting(Figures figures) {
+  private void printSetting(RunFigures figures) {
     line(
         format(
             "%s, seed %d, %,d subscriptions, %,d posts/s offered, churn %,d/s, surge %,d,"
@@ -95,7 +95,7 @@ public final class Printout {
                 figures.shares(), figures.clockErrorMillis()));
   }
 
-  private void printWaits(Figures figures) {
+  private void printWaits(RunFigures figures) {
     line(
         format(
             "%n%-34s %12s %7s %7s %7s %14s",
@@ -179,7 +179,7 @@ public final class Printout {
                 .collect(Collectors.joining(", "))));
   }
 
-  private void printVolume(Figures figures) {
+  private void printVolume(RunFigures figures) {
     Map<Counter, Long> counts = figures.counts();
     line(
         "whole run: "
@@ -210,7 +210,7 @@ public final class Printout {
             checked.unclaimedPositions()));
   }
 
-  private static String headline(Figures figures) {
+  private static String headline(RunFigures figures) {
     Summary all = figures.freshnessOf(Kind.ALL);
     ClusterFigures cluster = figures.cluster();
     return format(
@@ -230,7 +230,7 @@ public final class Printout {
         figures.warnings().isEmpty() ? "" : "; load generator at its limit");
   }
 
-  private static String headlineJson(Figures figures) {
+  private static String headlineJson(RunFigures figures) {
     Summary all = figures.freshnessOf(Kind.ALL);
     ClusterFigures cluster = figures.cluster();
     return JsonNodeFactory.instance

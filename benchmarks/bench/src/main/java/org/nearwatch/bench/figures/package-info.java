@@ -1,7 +1,7 @@
 /**
  * Turns a checked run into its published figures: text, JSON, a timeline and charts.
  *
- * <p>{@link org.nearwatch.bench.figures.Figures} holds them; the other classes compute or render
+ * <p>{@link org.nearwatch.bench.figures.RunFigures} holds them; the other classes compute or render
  * it.
  */
 @NullMarked

@@ -5,7 +5,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
-import org.nearwatch.bench.http.Gateways.Gateway;
+import org.nearwatch.bench.http.TargetGateways.Gateway;
 
 /** The occasional calls that may block their thread: the cluster's status, the clock, the feed. */
 public final class BlockingClient implements AutoCloseable {
@@ -15,11 +15,11 @@ public final class BlockingClient implements AutoCloseable {
   /** These calls are not timed, so they need not press a cluster that is recovering. */
   private static final Duration PAUSE = Duration.ofMillis(200);
 
-  private final Gateways gateways;
+  private final TargetGateways gateways;
   private final HttpClient client;
 
   /** Makes a client of the gateways. */
-  public BlockingClient(Gateways gateways) {
+  public BlockingClient(TargetGateways gateways) {
     this.gateways = gateways;
     client =
         HttpClient.newBuilder()

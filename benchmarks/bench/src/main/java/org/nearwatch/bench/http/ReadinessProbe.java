@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.TimeUnit;
-import org.nearwatch.bench.http.Gateways.Gateway;
+import org.nearwatch.bench.http.TargetGateways.Gateway;
 
 /**
  * Asks one gateway ten times a second whether it is ready, as a load balancer would. That tells a
@@ -21,14 +21,14 @@ public final class ReadinessProbe implements RequestPool.Call {
 
   private final RequestPool pool;
 
-  private ReadinessProbe(EventLoop loop, Gateways gateways, Gateway gateway) {
+  private ReadinessProbe(EventLoop loop, TargetGateways gateways, Gateway gateway) {
     this.loop = loop;
 
     pool = new RequestPool(loop, gateways, () -> gateway, 1, TIMEOUT_MILLIS);
   }
 
   /** Probes every gateway until the loop stops. */
-  public static void startAll(EventLoop loop, Gateways gateways) {
+  public static void startAll(EventLoop loop, TargetGateways gateways) {
     gateways.all().forEach(gateway -> new ReadinessProbe(loop, gateways, gateway).askSoon());
   }
 

@@ -22,7 +22,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.nearwatch.bench.http.Gateways.Gateway;
+import org.nearwatch.bench.http.TargetGateways.Gateway;
 
 /**
  * Keep-alive connections with one request at a time on each. It opens as many as the calls need, up
@@ -62,7 +62,7 @@ public final class RequestPool {
   }
 
   private final EventLoop loop;
-  private final Gateways gateways;
+  private final TargetGateways gateways;
   private final Supplier<Gateway> choice;
   private final int maxBusy;
   private final int timeoutMillis;
@@ -73,7 +73,11 @@ public final class RequestPool {
 
   /** Makes a pool that asks {@code choice} where to send each call. */
   public RequestPool(
-      EventLoop loop, Gateways gateways, Supplier<Gateway> choice, int maxBusy, int timeoutMillis) {
+      EventLoop loop,
+      TargetGateways gateways,
+      Supplier<Gateway> choice,
+      int maxBusy,
+      int timeoutMillis) {
     this.loop = loop;
     this.gateways = gateways;
     this.choice = choice;

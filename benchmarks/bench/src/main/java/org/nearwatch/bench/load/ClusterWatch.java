@@ -29,7 +29,8 @@ final class ClusterWatch {
 
   static JsonNode status(BlockingClient client, Duration patience)
       throws IOException, InterruptedException {
-    return Answers.JSON.readTree(BlockingClient.bodyOf(client.insist("/v1/cluster", "", patience)));
+    return AnswerParser.JSON.readTree(
+        BlockingClient.bodyOf(client.insist("/v1/cluster", "", patience)));
   }
 
   /**

@@ -15,7 +15,7 @@ final class CompactEvent {
 
   /** Returns the index of each subscription that it changes. The posts are left unread. */
   static IntArrayList subscriptions(byte[] bytes, int offset, int length) throws IOException {
-    try (JsonParser parser = Answers.JSON.createParser(bytes, offset, length)) {
+    try (JsonParser parser = AnswerParser.JSON.createParser(bytes, offset, length)) {
       parser.nextToken();
       for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
         parser.nextToken();
@@ -32,13 +32,13 @@ final class CompactEvent {
         parser.skipChildren();
       }
     }
-    throw new IOException("no \"changes\" in " + Answers.text(bytes, offset, length));
+    throw new IOException("no \"changes\" in " + AnswerParser.text(bytes, offset, length));
   }
 
   /** Spells one of its changes out as a delta, given the order that the client held. */
   static JsonNode asDelta(JsonNode event, int number, long[] held) throws IOException {
     JsonNode change = event.path("changes").path(number);
-    ObjectNode delta = Answers.JSON.createObjectNode().set("position", event.path("position"));
+    ObjectNode delta = AnswerParser.JSON.createObjectNode().set("position", event.path("position"));
     ArrayNode added = delta.putArray("added");
     var order = new LongArrayList(held);
     try {

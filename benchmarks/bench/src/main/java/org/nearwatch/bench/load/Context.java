@@ -1,6 +1,6 @@
 package org.nearwatch.bench.load;
 
-import org.nearwatch.bench.http.Gateways;
+import org.nearwatch.bench.http.TargetGateways;
 import org.nearwatch.bench.report.RunOptions;
 import org.nearwatch.workload.Lives;
 import org.nearwatch.workload.Tidewell;
@@ -15,7 +15,7 @@ record Context(
     Share share,
     Tidewell tidewell,
     RunOptions options,
-    Gateways gateways,
+    TargetGateways gateways,
     RunClock clock) {
   private static final long NOT_OURS = -1;
 

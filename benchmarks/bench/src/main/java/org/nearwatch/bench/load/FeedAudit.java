@@ -108,7 +108,7 @@ final class FeedAudit {
     var records = new ArrayList<FeedRecord>();
     long reached = through; // Only an empty page says that the feed has no more.
     for (String text : BlockingClient.bodyOf(answer).lines().toList()) {
-      JsonNode line = Answers.JSON.readTree(text);
+      JsonNode line = AnswerParser.JSON.readTree(text);
       long position = line.path("position").asLong();
       reached = Math.clamp(position, after + 1, through);
       if (position <= through && !Rendezvous.isOwn(line) && !isAnotherWriters(line)) {
@@ -118,7 +118,7 @@ final class FeedAudit {
                   new FeedRecord(position, Op.POST, context.postNumber(line.path("id").asText()));
               case "remove" -> new FeedRecord(position, Op.REMOVE, line.path("post").asLong());
               case "subscribe" ->
-                  new FeedRecord(position, Op.SUBSCRIBE, Answers.e7(line.path("lat")));
+                  new FeedRecord(position, Op.SUBSCRIBE, AnswerParser.e7(line.path("lat")));
               case "unsubscribe" -> new FeedRecord(position, Op.UNSUBSCRIBE, 0);
               default -> throw new IOException("the feed has a line of no known op: " + text);
             });

@@ -22,7 +22,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.bench.http.EventSplitter;
-import org.nearwatch.bench.http.Gateways.Gateway;
+import org.nearwatch.bench.http.TargetGateways.Gateway;
 import org.nearwatch.bench.report.Following;
 import org.nearwatch.bench.report.RunOptions;
 import org.nearwatch.bench.report.Violations.Promise;
@@ -45,8 +45,8 @@ final class Follower {
   private final EventLoop loop;
   private final int part;
   private final int index;
-  private final Map<String, Followers.Kept> kept;
-  private final Answers answers;
+  private final Map<String, ChangeFollowers.Kept> kept;
+  private final AnswerParser answers;
   private final LongArrayList progresses = new LongArrayList();
   private @Nullable Channel channel;
   private volatile long position;
@@ -65,14 +65,14 @@ final class Follower {
       EventLoop loop,
       int part,
       int index,
-      Map<String, Followers.Kept> kept) {
+      Map<String, ChangeFollowers.Kept> kept) {
     this.context = context;
     this.seen = seen;
     this.loop = loop;
     this.part = part;
     this.index = index;
     this.kept = kept;
-    answers = new Answers(context, seen);
+    answers = new AnswerParser(context, seen);
   }
 
   void beginRunAt(int runMillis) {
@@ -172,7 +172,7 @@ final class Follower {
     while (to < offset + length && data[to] != '"') {
       to++;
     }
-    Followers.Kept own = kept.get(new String(data, from, Math.max(0, to - from), ISO_8859_1));
+    ChangeFollowers.Kept own = kept.get(new String(data, from, Math.max(0, to - from), ISO_8859_1));
     if (own == null) {
       return;
     }
@@ -180,7 +180,7 @@ final class Follower {
       throw new IOException("subscription " + own.issued.number + " is in two parts");
     }
     own.part = index;
-    JsonNode change = Answers.JSON.readTree(data, offset, length);
+    JsonNode change = AnswerParser.JSON.readTree(data, offset, length);
     // Any of its matches may come again. Whether one is missing is for the brute force to say.
     List<JsonNode> added = change.path("added").valueStream().map(m -> m.path("position")).toList();
     long[] others =
@@ -215,7 +215,7 @@ final class Follower {
 
     private void onEvent(String type, long id, byte[] data, int offset, int length)
         throws IOException {
-      long at = Long.parseLong(Answers.field("position", data, offset, length));
+      long at = Long.parseLong(AnswerParser.field("position", data, offset, length));
       if (at < last) {
         seen.violations.add(Promise.ORDER, "changes went from %d to %d".formatted(last, at));
       }

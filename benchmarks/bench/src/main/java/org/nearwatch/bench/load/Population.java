@@ -12,12 +12,12 @@ import org.nearwatch.workload.Schedule;
  * This share's subscriptions: has the chosen ones watched and read, and keeps the ids that will be
  * dropped before the run ends. Confined to the driver.
  */
-final class Population implements Writer.Listener {
+final class Population implements BatchSender.Listener {
   private final Observations seen;
   private final Sampling sampling;
   private final Watchers watchers;
-  private final Followers followers;
-  private final Reader reader;
+  private final ChangeFollowers followers;
+  private final ResultReader reader;
   private final long loadedTotal;
   private final List<Issued> checked = new ArrayList<>();
   private final List<Issued> loadedToWatch = new ArrayList<>();
@@ -29,7 +29,11 @@ final class Population implements Writer.Listener {
   private long loaded;
 
   Population(
-      Context context, Observations seen, Watchers watchers, Followers followers, Reader reader) {
+      Context context,
+      Observations seen,
+      Watchers watchers,
+      ChangeFollowers followers,
+      ResultReader reader) {
     this.followers = followers;
     this.seen = seen;
     this.watchers = watchers;

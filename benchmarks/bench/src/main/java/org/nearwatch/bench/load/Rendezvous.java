@@ -94,6 +94,7 @@ final class Rendezvous {
   }
 
   private JsonNode call(String path, String body) throws IOException, InterruptedException {
-    return Answers.JSON.readTree(BlockingClient.bodyOf(client.insist(path, body, RETRY_PATIENCE)));
+    return AnswerParser.JSON.readTree(
+        BlockingClient.bodyOf(client.insist(path, body, RETRY_PATIENCE)));
   }
 }

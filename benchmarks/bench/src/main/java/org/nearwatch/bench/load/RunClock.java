@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.util.concurrent.TimeUnit;
 import org.nearwatch.bench.http.BlockingClient;
-import org.nearwatch.bench.http.Gateways.Gateway;
+import org.nearwatch.bench.http.TargetGateways.Gateway;
 
 /**
  * Milliseconds since the run's start, counted by this machine's monotonic clock.

@@ -5,8 +5,8 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import org.nearwatch.bench.report.RunOptions;
 import org.nearwatch.workload.Atlas;
+import org.nearwatch.workload.GeneratedSubscription;
 import org.nearwatch.workload.Schedule;
-import org.nearwatch.workload.Subscription;
 import org.nearwatch.workload.Tidewell;
 
 /**
@@ -66,7 +66,7 @@ final class Sampling {
     if (new SplittableRandom(number).nextDouble() < checkedShare) {
       return true;
     }
-    Subscription subscription = tidewell.subscription(number);
+    GeneratedSubscription subscription = tidewell.subscription(number);
     Atlas atlas = tidewell.atlas();
     for (Map.Entry<Integer, Integer> quota : hotspotQuota.entrySet()) {
       if (quota.getValue() > 0

@@ -28,10 +28,10 @@ final class StreamRecord implements EventSplitter.Listener {
   private static final class Member {
     final Issued issued;
     final List<Shown> events = new ArrayList<>(0);
-    long[] order = Answers.NO_MATCHES;
+    long[] order = AnswerParser.NO_MATCHES;
 
     /** What the gateway may take it to hold, and so must leave out of the next delta. */
-    long[] notOwed = Answers.NO_MATCHES;
+    long[] notOwed = AnswerParser.NO_MATCHES;
 
     boolean greeted;
     boolean ended;
@@ -47,7 +47,7 @@ final class StreamRecord implements EventSplitter.Listener {
   private final Observations seen;
   private final RunClock clock;
   private final Tidewell tidewell;
-  private final Answers answers;
+  private final AnswerParser answers;
   private final RunOptions options;
   private final boolean slow;
   private final Map<String, Member> live = new LinkedHashMap<>();
@@ -69,7 +69,7 @@ final class StreamRecord implements EventSplitter.Listener {
     this.slow = slow;
     clock = context.clock();
     options = context.options();
-    answers = new Answers(context, seen);
+    answers = new AnswerParser(context, seen);
     tidewell = context.tidewell();
     for (Issued issued : members) {
       var member = new Member(issued);
@@ -99,7 +99,7 @@ final class StreamRecord implements EventSplitter.Listener {
       request.put("min_position", position);
     }
     floor = position > 0 ? position : seen.highestPosition();
-    return Answers.JSON.writeValueAsBytes(request);
+    return AnswerParser.JSON.writeValueAsBytes(request);
   }
 
   /** Notes that the connection was lost, having last been heard from at a time. */
@@ -114,7 +114,7 @@ final class StreamRecord implements EventSplitter.Listener {
   public void onEvent(String type, long id, byte[] bytes, int offset, int length)
       throws IOException {
     if (id < 0) {
-      throw new IOException("an event has no id: " + Answers.text(bytes, offset, length));
+      throw new IOException("an event has no id: " + AnswerParser.text(bytes, offset, length));
     }
     if (id < floor) {
       seen.violations.add(
@@ -126,7 +126,7 @@ final class StreamRecord implements EventSplitter.Listener {
       case "progress" -> onProgress(id);
       case "result" -> onResult(id, bytes, offset, length);
       case "results" -> onResults(id, bytes, offset, length);
-      case "end" -> onEnd(id, Answers.JSON.readTree(bytes, offset, length));
+      case "end" -> onEnd(id, AnswerParser.JSON.readTree(bytes, offset, length));
       default -> throw new IOException("an event has the unknown type " + type);
     }
   }
@@ -157,10 +157,10 @@ final class StreamRecord implements EventSplitter.Listener {
     if (ungreeted == 0 && checked.isEmpty()) {
       return;
     }
-    Member member = named(Answers.field("id", bytes, offset, length));
+    Member member = named(AnswerParser.field("id", bytes, offset, length));
     noteResult(member);
     if (member.issued.checked) {
-      keep(member, at, Answers.JSON.readTree(bytes, offset, length));
+      keep(member, at, AnswerParser.JSON.readTree(bytes, offset, length));
     }
   }
 
@@ -176,7 +176,7 @@ final class StreamRecord implements EventSplitter.Listener {
       Member member = asked.get(index);
       noteResult(member);
       if (member.issued.checked) {
-        event = event == null ? Answers.JSON.readTree(bytes, offset, length) : event;
+        event = event == null ? AnswerParser.JSON.readTree(bytes, offset, length) : event;
         keep(member, at, CompactEvent.asDelta(event, i, member.order));
       }
     }
@@ -216,7 +216,11 @@ final class StreamRecord implements EventSplitter.Listener {
     member.ended = true;
     member.events.add(
         new Shown(
-            at, clock.millis(), progressSteps.size(), Answers.NO_MATCHES, Answers.NO_MATCHES));
+            at,
+            clock.millis(),
+            progressSteps.size(),
+            AnswerParser.NO_MATCHES,
+            AnswerParser.NO_MATCHES));
   }
 
   private Member named(String id) throws IOException {

@@ -40,8 +40,8 @@ final class Traffic {
   private final EventLoop loop;
   private final Population population;
   private final Watchers watchers;
-  private final Writer writer;
-  private final Reader reader;
+  private final BatchSender writer;
+  private final ResultReader reader;
   private final Schedule schedule;
   private final Lives lives;
   private final Share share;
@@ -68,8 +68,8 @@ final class Traffic {
       EventLoop loop,
       Population population,
       Watchers watchers,
-      Writer writer,
-      Reader reader) {
+      BatchSender writer,
+      ResultReader reader) {
     this.context = context;
     this.seen = seen;
     this.loop = loop;

@@ -27,9 +27,9 @@ final class Watchers {
   private final Context context;
   private final Observations seen;
   private final EventLoopGroup loops;
-  private final Set<WatchStream> open = ConcurrentHashMap.newKeySet();
+  private final Set<ResumingStream> open = ConcurrentHashMap.newKeySet();
   private final Queue<StreamTrace> traces = new ConcurrentLinkedQueue<>();
-  private final List<WatchStream> young = new ArrayList<>();
+  private final List<ResumingStream> young = new ArrayList<>();
   private final List<Issued> onYoung = new ArrayList<>();
   private int sharedStreams;
 
@@ -88,8 +88,8 @@ final class Watchers {
 
   void gatherNewcomers() {
     if (young.size() > 1) {
-      List<WatchStream> replaced = List.copyOf(young);
-      openStream(onYoung, false).current.thenRun(() -> replaced.forEach(WatchStream::close));
+      List<ResumingStream> replaced = List.copyOf(young);
+      openStream(onYoung, false).current.thenRun(() -> replaced.forEach(ResumingStream::close));
       young.clear();
       onYoung.clear();
     }
@@ -100,8 +100,8 @@ final class Watchers {
     openStream(members, every > 0 && sharedStreams++ % every == 1 % every);
   }
 
-  private WatchStream openStream(List<Issued> members, boolean slow) {
-    var stream = new WatchStream(context, seen, loops.next(), members, slow);
+  private ResumingStream openStream(List<Issued> members, boolean slow) {
+    var stream = new ResumingStream(context, seen, loops.next(), members, slow);
     seen.count(Counter.STREAMS, 1);
     open.add(stream);
     stream.finished.thenAccept(
@@ -116,7 +116,7 @@ final class Watchers {
   }
 
   /** Returns a live view of the streams that have not finished. */
-  Collection<WatchStream> open() {
+  Collection<ResumingStream> open() {
     return open;
   }
 

@@ -1,6 +1,6 @@
 /**
- * Sends one share of a run and records what comes back. Read {@link org.nearwatch.bench.load.Run}
- * first.
+ * Sends one share of a run and records what comes back. Read {@link
+ * org.nearwatch.bench.load.ShareRun} first.
  *
  * <p>One event loop, the driver, owns the timetable, the writes and the reads. Each stream is
  * confined to one of the other loops. The caller's thread steps through the phases. All meet only

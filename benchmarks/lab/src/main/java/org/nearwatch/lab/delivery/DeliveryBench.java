@@ -2,7 +2,7 @@ package org.nearwatch.lab.delivery;
 
 import java.io.PrintWriter;
 import java.util.function.LongFunction;
-import org.nearwatch.workload.Subscription;
+import org.nearwatch.workload.GeneratedSubscription;
 import org.nearwatch.workload.Tidewell;
 import org.nearwatch.workload.WorkloadOptions;
 import picocli.CommandLine.Command;
@@ -77,7 +77,8 @@ public final class DeliveryBench implements Runnable {
     out.flush();
   }
 
-  private DeliveryRun play(Tidewell workload, LongFunction<Subscription> source, int count) {
+  private DeliveryRun play(
+      Tidewell workload, LongFunction<GeneratedSubscription> source, int count) {
     DeliveryRun run = new DeliveryRun(workload, 8, 32);
     int posts = workload.options().postRate * DeliveryRun.TICK_MILLIS / 1000;
     long arrived = 0;

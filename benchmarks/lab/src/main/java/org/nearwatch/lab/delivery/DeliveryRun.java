@@ -33,7 +33,7 @@ import org.nearwatch.gateway.json.WriteParser;
 import org.nearwatch.lab.TimedEnv;
 import org.nearwatch.testkit.SimWorld;
 import org.nearwatch.workload.BatchLines;
-import org.nearwatch.workload.Subscription;
+import org.nearwatch.workload.GeneratedSubscription;
 import org.nearwatch.workload.Tidewell;
 
 /**
@@ -99,7 +99,8 @@ final class DeliveryRun {
   }
 
   /** Plays one tick: posts, then newcomers, who share streams of {@code streamSize}. */
-  void tick(int postCount, int newcomers, LongFunction<Subscription> source, int streamSize) {
+  void tick(
+      int postCount, int newcomers, LongFunction<GeneratedSubscription> source, int streamSize) {
     var batch = new RecordBatch();
     for (int n = postCount; n > 0; n--) {
       append(new BatchLines("bench-", 1).post(workload.post(posts++, 0)), batch);

@@ -3,7 +3,7 @@ package org.nearwatch.lab.delivery;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import org.nearwatch.delivery.EventSink;
-import org.nearwatch.delivery.Post;
+import org.nearwatch.delivery.SharedPost;
 import org.nearwatch.gateway.json.Events;
 import org.nearwatch.gateway.json.JsonOut;
 import org.nearwatch.gateway.json.Results;
@@ -53,7 +53,7 @@ final class Readers {
     boolean[] begun = new boolean[events.keys().size()];
     return new EventSink() {
       @Override
-      public void result(int index, long position, long[] order, List<Post> matches) {
+      public void result(int index, long position, long[] order, List<SharedPost> matches) {
         results++;
         events.result(out, renderer, index, position, order, matches);
         if (begun[index]) {

@@ -3,7 +3,7 @@ package org.nearwatch.lab.engine;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.nearwatch.workload.Subscription;
+import org.nearwatch.workload.GeneratedSubscription;
 
 /** Cuts the map into areas of equal count: strips of longitude, and in each bands of latitude. */
 final class Areas {
@@ -12,9 +12,9 @@ final class Areas {
   private final int[][] bandEnds;
 
   /** Makes {@code side} times {@code side} areas. */
-  Areas(List<Subscription> sample, int side) {
+  Areas(List<GeneratedSubscription> sample, int side) {
     this.side = side;
-    stripEnds = ends(sample.stream().mapToInt(Subscription::lonE7));
+    stripEnds = ends(sample.stream().mapToInt(GeneratedSubscription::lonE7));
     bandEnds = new int[side][];
     Arrays.setAll(
         bandEnds,
@@ -22,7 +22,7 @@ final class Areas {
             ends(
                 sample.stream()
                     .filter(s -> partOf(stripEnds, s.lonE7()) == strip)
-                    .mapToInt(Subscription::latE7)));
+                    .mapToInt(GeneratedSubscription::latE7)));
   }
 
   int of(int latE7, int lonE7) {

@@ -129,7 +129,7 @@ public final class EngineBench implements Callable<Integer> {
       note("micros_per_delivery", micros);
     }
     if (chosen.contains(Trial.upkeep)) {
-      new Upkeep(trials).run(scaled(60_000));
+      new UpkeepTimings(trials).run(scaled(60_000));
     }
     if (chosen.contains(Trial.pull)) {
       surge.comparePushAndPull();

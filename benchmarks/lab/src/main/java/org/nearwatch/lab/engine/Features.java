@@ -16,8 +16,8 @@ import org.nearwatch.core.record.Widen;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.engine.SubscriptionView;
 import org.nearwatch.engine.Want;
-import org.nearwatch.workload.Post;
-import org.nearwatch.workload.Subscription;
+import org.nearwatch.workload.GeneratedPost;
+import org.nearwatch.workload.GeneratedSubscription;
 import org.nearwatch.workload.Tidewell;
 
 /**
@@ -33,7 +33,7 @@ final class Features {
   private final double spareScale;
   private final Tidewell tidewell;
   private final Engine engine = new Engine();
-  private final Stock stock = new Stock();
+  private final PostStock stock = new PostStock();
   private long position;
   private long posts;
   private long fills;
@@ -50,9 +50,9 @@ final class Features {
 
   /** Returns the median posts a second. */
   double run(int subscriptions, int rounds, int postsPerRound) {
-    for (int first = 0; first < subscriptions; first += Traffic.LOAD_BATCH) {
+    for (int first = 0; first < subscriptions; first += BatchTraffic.LOAD_BATCH) {
       RecordBatch batch = new RecordBatch();
-      for (int i = first; i < Math.min(subscriptions, first + Traffic.LOAD_BATCH); i++) {
+      for (int i = first; i < Math.min(subscriptions, first + BatchTraffic.LOAD_BATCH); i++) {
         batch.add(++position, subscribe(i));
       }
       engine.apply(batch);
@@ -87,7 +87,7 @@ final class Features {
     }
     Map<Long, double[]> vectors = new HashMap<>();
     RecordBatch live = new RecordBatch();
-    for (Stock.Item item : stock.items()) {
+    for (PostStock.Item item : stock.items()) {
       vectors.put(item.position(), item.vector());
       live.add(item.position(), item.record());
     }
@@ -139,11 +139,11 @@ final class Features {
 
   private void addTick(RecordBatch batch) {
     while (variant.removes() && stock.size() > trials.warmPosts()) {
-      Stock.Item old = stock.removeOldest();
+      PostStock.Item old = stock.removeOldest();
       batch.add(++position, Removal.of(old.position(), old.record(), Removal.Reason.EXPIRED));
     }
     for (int i = 0; i < trials.tickPosts(); i++) {
-      Post post = tidewell.post(posts++);
+      GeneratedPost post = tidewell.post(posts++);
       byte[] record = variant.encode(post);
       batch.add(++position, record);
       stock.add(position, post, record);
@@ -156,14 +156,14 @@ final class Features {
       return new Widen(0, List.of(want.widenEntry())).toRecord();
     }
     fills++;
-    List<Stock.Hit> hits = nearest(want.subscription(), want.rank(), want.places());
+    List<PostStock.Hit> hits = nearest(want.subscription(), want.rank(), want.places());
     Reach bound =
         hits.size() < want.places()
             ? Reach.through(want.rank())
             : new Reach(hits.getLast().rank(), hits.getLast().item().position());
     List<Fill.Post> found =
         hits.stream()
-            .map(Stock.Hit::item)
+            .map(PostStock.Hit::item)
             .map(
                 item -> new Fill.Post(item.position(), item.post().latE7(), item.post().lonE7(), 0))
             .toList();
@@ -172,13 +172,13 @@ final class Features {
     return new Fill(0, position, found, List.of(entry)).toRecord();
   }
 
-  private List<Stock.Hit> nearest(long subscription, double most, int count) {
-    Subscription asked = tidewell.subscription(subscription - 1);
+  private List<PostStock.Hit> nearest(long subscription, double most, int count) {
+    GeneratedSubscription asked = tidewell.subscription(subscription - 1);
     return stock.nearest(asked, most, count, post -> variant.passes(asked, post));
   }
 
   /** Returns how many results it compared, or throws at the first wrong one. */
-  private int audit(int subscriptions, Audit.Reader reader) {
+  private int audit(int subscriptions, SampleAudit.Reader reader) {
     long[] out = new long[Records.MAX_K];
     int checked = 0;
     for (int at = 1; at <= subscriptions; at += Math.ceilDiv(subscriptions, AUDITED)) {
@@ -188,7 +188,7 @@ final class Features {
       }
       checked++;
       List<Long> own = Arrays.stream(out, 0, reader.result(at, out)).boxed().toList();
-      List<Stock.Hit> truth = nearest(at, variant.cap(), view.k());
+      List<PostStock.Hit> truth = nearest(at, variant.cap(), view.k());
       if (!own.equals(truth.stream().map(hit -> hit.item().position()).toList())) {
         throw new IllegalStateException(variant.label + ": subscription " + at + " is wrong");
       }

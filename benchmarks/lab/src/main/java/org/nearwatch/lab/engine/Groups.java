@@ -35,7 +35,7 @@ final class Groups {
   private static final int SAMPLE = 100_000;
 
   /** 200,000 subscribes a second beside 6,000 posts. */
-  private static final int POSTS_PER_LOAD_BATCH = Traffic.LOAD_BATCH * 6 / 200;
+  private static final int POSTS_PER_LOAD_BATCH = BatchTraffic.LOAD_BATCH * 6 / 200;
 
   private static final int TICKS_PER_SECOND = 50;
 
@@ -48,7 +48,7 @@ final class Groups {
 
   private final Trials trials;
   private final Areas areas;
-  private final Traffic traffic;
+  private final BatchTraffic traffic;
   private final List<Engine> engines = Stream.generate(Engine::new).limit(COUNT).toList();
   private final List<Picks> picks = Stream.generate(Picks::new).limit(COUNT).toList();
   private final Int2ObjectOpenHashMap<long[]> boxesByTerm = new Int2ObjectOpenHashMap<>();
@@ -61,7 +61,7 @@ final class Groups {
     this.trials = trials;
     var tidewell = new Tidewell(trials.workload());
     areas = new Areas(IntStream.range(0, SAMPLE).mapToObj(tidewell::subscription).toList(), SIDE);
-    traffic = new Traffic(tidewell, s -> areas.of(s.latE7(), s.lonE7()) % SHARE == 0);
+    traffic = new BatchTraffic(tidewell, s -> areas.of(s.latE7(), s.lonE7()) % SHARE == 0);
   }
 
   /** Returns the processor microseconds for each post that reaches a group, at the end. */
@@ -75,7 +75,7 @@ final class Groups {
     for (int i = 1; i < MARKS.length; i++) {
       micros = play(MARKS[i - 1], MARKS[i], Math.ceilDiv(postsPerSecond, TICKS_PER_SECOND));
     }
-    Audit.Reader reader =
+    SampleAudit.Reader reader =
         (position, out) ->
             engines
                 .get(groupOf(traffic.latE7(position), traffic.lonE7(position)))

@@ -21,11 +21,11 @@ final class Race {
   /** Rounds that let the compiler, and a rival's fresh index, settle. */
   private static final int UNTIMED_ROUNDS = 2;
 
-  private record Contender(String name, Consumer<RecordBatch> apply, Audit.Reader reader) {}
+  private record Contender(String name, Consumer<RecordBatch> apply, SampleAudit.Reader reader) {}
 
   private final Trials trials;
   private final Engine engine;
-  private final Traffic traffic;
+  private final BatchTraffic traffic;
   private final List<Contender> contenders = new ArrayList<>();
 
   Race(Trials trials, Trials.Warm warm) {

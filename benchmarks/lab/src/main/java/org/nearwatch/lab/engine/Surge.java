@@ -11,7 +11,7 @@ record Surge(Trials trials, int crowd, int posts) {
   /** Returns the processor seconds from the crowd's first subscribe to the end of the posts. */
   double run(String label, Trials.Warm warm, int tickPosts) {
     Engine engine = warm.engine();
-    Traffic traffic = warm.traffic();
+    BatchTraffic traffic = warm.traffic();
     RecordBatch arrivals = traffic.crowd(crowd);
     List<RecordBatch> ticks =
         Stream.generate(() -> traffic.tick(tickPosts))

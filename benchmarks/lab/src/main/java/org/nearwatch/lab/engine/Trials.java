@@ -16,14 +16,14 @@ import org.nearwatch.workload.WorkloadOptions;
  */
 record Trials(WorkloadOptions workload, int warmPosts, int tickPosts, PrintWriter out) {
   /** An engine and the traffic that it has had so far. */
-  record Warm(Engine engine, Traffic traffic) {}
+  record Warm(Engine engine, BatchTraffic traffic) {}
 
-  Traffic traffic() {
-    return new Traffic(new Tidewell(workload), _ -> true);
+  BatchTraffic traffic() {
+    return new BatchTraffic(new Tidewell(workload), _ -> true);
   }
 
   Warm warm(int subscriptions, Tuning tuning) {
-    Traffic traffic = traffic();
+    BatchTraffic traffic = traffic();
     Engine engine = new Engine(tuning);
     traffic.load(subscriptions, 0, engine::apply);
     for (int posts = 0; posts < warmPosts; posts += tickPosts) {

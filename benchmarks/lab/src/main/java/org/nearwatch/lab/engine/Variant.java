@@ -10,9 +10,9 @@ import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.Terms;
 import org.nearwatch.core.record.Value;
 import org.nearwatch.core.record.Where;
-import org.nearwatch.workload.Post;
+import org.nearwatch.workload.GeneratedPost;
+import org.nearwatch.workload.GeneratedSubscription;
 import org.nearwatch.workload.Spelling;
-import org.nearwatch.workload.Subscription;
 
 /** What the workload's subscriptions ask for beyond their keywords. */
 enum Variant {
@@ -47,7 +47,7 @@ enum Variant {
     return this == REMOVALS || this == CATALOGUE;
   }
 
-  private int mostPrice(Subscription subscription) {
+  private int mostPrice(GeneratedSubscription subscription) {
     if (this == CATALOGUE) {
       long share = subscription.number() % 100;
       return share < 5 ? 0 : share < 80 ? PRICES / 2 - 1 : PRICES;
@@ -58,30 +58,30 @@ enum Variant {
     return this == WHERE ? PRICES / 2 - 1 : PRICES;
   }
 
-  private static int price(Post post) {
+  private static int price(GeneratedPost post) {
     return Math.floorMod(Terms.mix(post.number()), PRICES);
   }
 
   /** Nobody excludes a keyword of their own. */
-  private boolean hasWord(Subscription subscription) {
+  private boolean hasWord(GeneratedSubscription subscription) {
     return (this == NONE
             && Arrays.stream(subscription.words())
                 .noneMatch(word -> word == commonWord(subscription)))
         || (this == ALL && subscription.number() % 100 == 0);
   }
 
-  private static int commonWord(Subscription subscription) {
+  private static int commonWord(GeneratedSubscription subscription) {
     return Math.floorMod(Terms.mix(subscription.number()), COMMON_WORDS);
   }
 
-  boolean passes(Subscription subscription, Post post) {
+  boolean passes(GeneratedSubscription subscription, GeneratedPost post) {
     return price(post) <= mostPrice(subscription)
         && (!hasWord(subscription)
             || Arrays.stream(post.words()).anyMatch(word -> word == commonWord(subscription))
                 == (this == ALL));
   }
 
-  byte[] encode(Post post) {
+  byte[] encode(GeneratedPost post) {
     var price = new PostFacts.Attribute("price", new Value(Integer.toString(price(post))));
     return Records.post(
         post.latE7(),
@@ -93,7 +93,7 @@ enum Variant {
         new byte[0]);
   }
 
-  byte[] encode(Subscription s, double spareScale) {
+  byte[] encode(GeneratedSubscription s, double spareScale) {
     long spares = Math.round(spareScale * SubscribeFacts.sparesFor(s.k()));
     Where where = new Where();
     if (mostPrice(s) < PRICES) {

@@ -19,13 +19,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.nearwatch.bench.http.Gateways;
+import org.nearwatch.bench.http.TargetGateways;
 import org.nearwatch.cli.user.Credentials;
 
 /** Opens connections with full handshakes, as clients that come from another gateway need. */
 final class Dialer {
   private final URI url;
-  final Gateways gateways;
+  final TargetGateways gateways;
   private final SslContext tls;
   private final AtomicInteger opened = new AtomicInteger();
 
@@ -38,7 +38,7 @@ final class Dialer {
   Dialer(URI url, Credentials credentials) throws IOException {
     this.url = url;
     Path authority = credentials.authority;
-    gateways = new Gateways(List.of(url), credentials.token, authority, false);
+    gateways = new TargetGateways(List.of(url), credentials.token, authority, false);
     SslContextBuilder builder = SslContextBuilder.forClient();
     tls = (authority == null ? builder : builder.trustManager(authority.toFile())).build();
   }

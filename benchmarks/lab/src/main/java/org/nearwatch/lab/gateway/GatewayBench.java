@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import java.util.zip.Deflater;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
-import org.nearwatch.delivery.Post;
+import org.nearwatch.delivery.SharedPost;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.gateway.Seal;
 import org.nearwatch.gateway.json.Answers;
@@ -195,15 +195,15 @@ public final class GatewayBench implements Callable<Integer> {
   private long render(Events events, List<Line.Good> records, int shown, int eventsPerPost) {
     var results = new Results();
     var order = new long[10];
-    List<Post> posts = new ArrayList<>();
+    List<SharedPost> posts = new ArrayList<>();
     long bytes = 0;
     for (int n = 0; n < ITEMS; n++) {
       long position = 1_000_000_000L + n;
       if (n % eventsPerPost == 0) {
-        posts.add(new Post(position, records.get(n).write().record()));
+        posts.add(new SharedPost(position, records.get(n).write().record()));
         Arrays.fill(order, position);
       }
-      List<Post> matches = posts.subList(Math.max(0, posts.size() - shown), posts.size());
+      List<SharedPost> matches = posts.subList(Math.max(0, posts.size() - shown), posts.size());
       events.result(out.clear(), results, n, position, order, matches);
       bytes += out.size();
     }

@@ -29,7 +29,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.stream.LongStream;
 import org.nearwatch.bench.http.BlockingClient;
-import org.nearwatch.bench.http.Gateways;
+import org.nearwatch.bench.http.TargetGateways;
 import org.nearwatch.cli.user.Credentials;
 import org.nearwatch.workload.WorkloadOptions;
 import picocli.CommandLine.Command;
@@ -184,7 +184,7 @@ public final class StormBench implements Callable<Integer> {
   }
 
   /** Makes a subscription for each pair and then each newcomer, all with words of their own. */
-  private List<String> subscribe(Gateways gateways) throws IOException, InterruptedException {
+  private List<String> subscribe(TargetGateways gateways) throws IOException, InterruptedException {
     var mapper = new ObjectMapper();
     List<String> ids = new ArrayList<>();
     try (var client = new BlockingClient(gateways)) {

@@ -10,14 +10,14 @@ import java.util.zip.Deflater;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.Records;
-import org.nearwatch.delivery.Post;
+import org.nearwatch.delivery.SharedPost;
 import org.nearwatch.gateway.Seal;
 import org.nearwatch.gateway.json.Events;
 import org.nearwatch.gateway.json.JsonOut;
 import org.nearwatch.gateway.json.Results;
 import org.nearwatch.gateway.json.WatchRequest;
 import org.nearwatch.workload.BatchLines;
-import org.nearwatch.workload.Subscription;
+import org.nearwatch.workload.GeneratedSubscription;
 import org.nearwatch.workload.Tidewell;
 
 /** The first seconds of one of a surge's streams, found by brute force, to render in each form. */
@@ -25,9 +25,9 @@ final class SurgeForms {
   private static final int POSTS_A_CUT = 1200;
   private static final int CUTS = 150;
 
-  private record Change(int index, long position, long[] order, List<Post> added) {}
+  private record Change(int index, long position, long[] order, List<SharedPost> added) {}
 
-  private record Match(Post post, double rank) {}
+  private record Match(SharedPost post, double rank) {}
 
   private final List<List<Change>> cuts = new ArrayList<>();
   private final List<String> ids = new ArrayList<>();
@@ -36,10 +36,10 @@ final class SurgeForms {
   /** {@code record} makes the record of a batch's one line. */
   SurgeForms(Tidewell tidewell, int width, Seal seal, Function<BatchLines, byte[]> record) {
     this.seal = seal;
-    List<Subscription> crowd =
+    List<GeneratedSubscription> crowd =
         IntStream.range(0, width).mapToObj(tidewell::surgeSubscription).toList();
     List<List<Match>> results = new ArrayList<>();
-    for (Subscription each : crowd) {
+    for (GeneratedSubscription each : crowd) {
       byte[] subscribe = record.apply(new BatchLines("bench-", 1).subscribe(each));
       ids.add(seal.idOf(Records.key(subscribe, 0, ids.size() + 1)));
       results.add(new ArrayList<>());
@@ -49,7 +49,7 @@ final class SurgeForms {
       long before = position;
       for (int n = 0; n < POSTS_A_CUT; n++) {
         var made = tidewell.post(++position, 0);
-        var post = new Post(position, record.apply(new BatchLines("bench-", 1).post(made)));
+        var post = new SharedPost(position, record.apply(new BatchLines("bench-", 1).post(made)));
         for (int i = 0; i < width; i++) {
           offer(crowd.get(i), results.get(i), made.words(), post);
         }
@@ -58,7 +58,8 @@ final class SurgeForms {
     }
   }
 
-  private static void offer(Subscription to, List<Match> result, int[] words, Post post) {
+  private static void offer(
+      GeneratedSubscription to, List<Match> result, int[] words, SharedPost post) {
     for (int[] keyword : to.phrases()) {
       if (Arrays.stream(words).anyMatch(word -> word == keyword[0])) {
         int lat = Records.latE7(post.record(), 0);
@@ -74,11 +75,12 @@ final class SurgeForms {
   private static List<Change> changes(List<List<Match>> results, long after, long position) {
     List<Change> changes = new ArrayList<>();
     for (int i = 0; i < results.size(); i++) {
-      List<Post> posts = results.get(i).stream().map(Match::post).toList();
-      List<Post> added = posts.stream().filter(post -> post.position() > after).toList();
+      List<SharedPost> posts = results.get(i).stream().map(Match::post).toList();
+      List<SharedPost> added = posts.stream().filter(post -> post.position() > after).toList();
       if (!added.isEmpty()) {
         changes.add(
-            new Change(i, position, posts.stream().mapToLong(Post::position).toArray(), added));
+            new Change(
+                i, position, posts.stream().mapToLong(SharedPost::position).toArray(), added));
       }
     }
     return changes;

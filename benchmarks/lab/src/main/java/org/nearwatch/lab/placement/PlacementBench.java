@@ -19,8 +19,8 @@ import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.plan.Annex;
 import org.nearwatch.core.plan.Branch;
 import org.nearwatch.lab.placement.SimMatcher.Second;
-import org.nearwatch.placement.cost.Cause;
-import org.nearwatch.planner.Rules;
+import org.nearwatch.placement.cost.CostCause;
+import org.nearwatch.planner.PlannerRules;
 import org.nearwatch.workload.Tidewell;
 import org.nearwatch.workload.WorkloadOptions;
 import picocli.CommandLine.Command;
@@ -40,7 +40,7 @@ import picocli.CommandLine.TypeConversionException;
         "Simulates a large cluster in one process, with the real planner, summaries and engine,"
             + " beside other ways of placing subscriptions.")
 public final class PlacementBench implements Callable<Integer> {
-  private static final Rules DEFAULTS = Rules.of(Settings.DEFAULTS);
+  private static final PlannerRules DEFAULTS = PlannerRules.of(Settings.DEFAULTS);
 
   @Spec private CommandSpec spec;
 
@@ -196,7 +196,7 @@ public final class PlacementBench implements Callable<Integer> {
 
   private Recording run(Strategy strategy, Tidewell tidewell, ForkJoinPool pool, Findings findings)
       throws IOException {
-    Traffic traffic = new Traffic(tidewell, sortedLoad);
+    RecordTraffic traffic = new RecordTraffic(tidewell, sortedLoad);
     SimCluster cluster =
         new SimCluster(
             StaticPlacement.matchersRun(strategy, matchers),
@@ -220,7 +220,7 @@ public final class PlacementBench implements Callable<Integer> {
     if (strategy == Strategy.NEARWATCH && placement instanceof PlannedPlacement planned) {
       save("map", PartitionMap.svg(placement.plan(), tidewell));
       String prices =
-          Cause.ALL.stream()
+          CostCause.ALL.stream()
               .map(cause -> cause.label() + " " + Math.round(1e9 * planned.model().seconds(cause)))
               .collect(Collectors.joining(", "));
       Map<String, Integer> cuts = new TreeMap<>();
@@ -244,8 +244,8 @@ public final class PlacementBench implements Callable<Integer> {
   }
 
   private Placement planned(Strategy strategy, SimCluster cluster) {
-    Rules rules =
-        new Rules(
+    PlannerRules rules =
+        new PlannerRules(
             SimCluster.COPIES,
             largestGroup,
             DEFAULTS.coldMillis(),

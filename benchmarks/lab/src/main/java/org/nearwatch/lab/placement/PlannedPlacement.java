@@ -33,7 +33,7 @@ import org.nearwatch.placement.cost.CostModel;
 import org.nearwatch.placement.meter.LoadReport;
 import org.nearwatch.placement.meter.SplitOffer;
 import org.nearwatch.planner.Planner;
-import org.nearwatch.planner.Rules;
+import org.nearwatch.planner.PlannerRules;
 
 /** The production planner, with its steps carried out on the simulated cluster and charged for. */
 final class PlannedPlacement implements Placement {
@@ -66,7 +66,8 @@ final class PlannedPlacement implements Placement {
   private long longestRoundNanos;
 
   /** Between the two times the planner decides nothing. */
-  PlannedPlacement(SimCluster cluster, Rules rules, boolean lanes, long holdFrom, long holdTo) {
+  PlannedPlacement(
+      SimCluster cluster, PlannerRules rules, boolean lanes, long holdFrom, long holdTo) {
     this.cluster = cluster;
     this.lanes = lanes;
     holdFromMillis = holdFrom;

@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.lab.CpuClock;
-import org.nearwatch.placement.cost.Cause;
+import org.nearwatch.placement.cost.CostCause;
 import org.nearwatch.placement.cost.CostModel;
 import org.nearwatch.placement.meter.CopyStates;
 import org.nearwatch.placement.meter.LoadReport;
@@ -112,7 +112,7 @@ final class SimMatcher implements CopyStates {
   LoadReport closeSecond() {
     double cpu = nanos.getAndSet(0) / 1e9;
     LoadReport report = meter.close(nowMillis, cpu);
-    double counted = CostModel.USUAL.cost(meter.totalWork().set(Cause.MATCHER, 0));
+    double counted = CostModel.USUAL.cost(meter.totalWork().set(CostCause.MATCHER, 0));
     long size = copies.values().stream().mapToLong(copy -> copy.group.engine.size()).sum();
     last = new Second(cpu, counted - countedBefore, meter.expectedLoad(), posts, size);
     countedBefore = counted;

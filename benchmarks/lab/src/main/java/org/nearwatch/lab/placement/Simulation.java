@@ -11,13 +11,13 @@ import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Terms;
-import org.nearwatch.lab.placement.Traffic.Write;
+import org.nearwatch.lab.placement.RecordTraffic.Write;
 import org.nearwatch.placement.meter.LoadReport;
 import org.nearwatch.workload.Schedule;
 
 /** Plays the log's part: loads the workload into a cluster from nothing, and then runs it. */
 final class Simulation {
-  private final Traffic traffic;
+  private final RecordTraffic traffic;
   private final SimCluster cluster;
   private final Placement placement;
   private final int tickMillis;
@@ -34,7 +34,7 @@ final class Simulation {
   private long dealt;
 
   Simulation(
-      Traffic traffic, SimCluster cluster, Placement placement, int tickMillis, int seconds) {
+      RecordTraffic traffic, SimCluster cluster, Placement placement, int tickMillis, int seconds) {
     this.cluster = cluster;
     this.placement = placement;
     this.tickMillis = tickMillis;

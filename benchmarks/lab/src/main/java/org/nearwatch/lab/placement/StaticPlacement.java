@@ -101,10 +101,11 @@ final class StaticPlacement implements Placement {
     Admission admission = new Admission();
     List<SubscriptionKey> keys = new ArrayList<>();
     for (int i = 0; i < SAMPLE; i++) {
-      admission.observePost(i, Traffic.write(tidewell.post(i)).record(), 0);
+      admission.observePost(i, RecordTraffic.write(tidewell.post(i)).record(), 0);
     }
     for (int i = 0; i < SAMPLE; i++) {
-      keys.add(admission.admit(ONE_LANE, i, Traffic.write(tidewell.subscription(i)).record(), 0));
+      keys.add(
+          admission.admit(ONE_LANE, i, RecordTraffic.write(tidewell.subscription(i)).record(), 0));
     }
     return keys;
   }

@@ -8,7 +8,7 @@ import java.util.stream.LongStream;
 import org.nearwatch.core.plan.Branch;
 import org.nearwatch.core.plan.Split;
 import org.nearwatch.core.record.SubscriptionKey;
-import org.nearwatch.workload.Subscription;
+import org.nearwatch.workload.GeneratedSubscription;
 import org.nearwatch.workload.Tidewell;
 
 /** Groups, numbered from 1, that divide the map into equal counts of subscriptions. */
@@ -22,21 +22,24 @@ final class GroupMap {
   final int count;
 
   /** By group: a subscription near its middle. */
-  final Subscription[] middles;
+  final GeneratedSubscription[] middles;
 
   private final Branch root;
 
   GroupMap(Tidewell workload, int count) {
     this.count = count;
-    middles = new Subscription[count + 1];
+    middles = new GeneratedSubscription[count + 1];
     LongStream sample = LongStream.range(0, (long) SAMPLE_A_GROUP * count);
     root = divide(sample.mapToObj(workload::subscription).toList(), 1, count);
   }
 
-  private Branch divide(List<Subscription> sample, int first, int groups) {
-    boolean tall = extent(sample, Subscription::latE7) > extent(sample, Subscription::lonE7);
-    ToIntFunction<Subscription> axis = tall ? Subscription::latE7 : Subscription::lonE7;
-    List<Subscription> sorted = sample.stream().sorted(Comparator.comparingInt(axis)).toList();
+  private Branch divide(List<GeneratedSubscription> sample, int first, int groups) {
+    boolean tall =
+        extent(sample, GeneratedSubscription::latE7) > extent(sample, GeneratedSubscription::lonE7);
+    ToIntFunction<GeneratedSubscription> axis =
+        tall ? GeneratedSubscription::latE7 : GeneratedSubscription::lonE7;
+    List<GeneratedSubscription> sorted =
+        sample.stream().sorted(Comparator.comparingInt(axis)).toList();
     if (groups == 1) {
       middles[first] = sorted.get(sorted.size() / 2);
       return new Branch.Leaf(first);
@@ -50,12 +53,13 @@ final class GroupMap {
         divide(sorted.subList(cut, sorted.size()), first + low, groups - low));
   }
 
-  private static long extent(List<Subscription> sample, ToIntFunction<Subscription> axis) {
+  private static long extent(
+      List<GeneratedSubscription> sample, ToIntFunction<GeneratedSubscription> axis) {
     var range = sample.stream().mapToInt(axis).summaryStatistics();
     return (long) range.getMax() - range.getMin();
   }
 
-  int groupOf(Subscription subscription) {
+  int groupOf(GeneratedSubscription subscription) {
     return root.locate(new SubscriptionKey(1, subscription.latE7(), subscription.lonE7(), 0, 0));
   }
 

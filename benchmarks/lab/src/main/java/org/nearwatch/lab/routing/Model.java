@@ -16,9 +16,9 @@ import org.nearwatch.core.record.Phrases;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Terms;
-import org.nearwatch.workload.Post;
+import org.nearwatch.workload.GeneratedPost;
+import org.nearwatch.workload.GeneratedSubscription;
 import org.nearwatch.workload.Spelling;
-import org.nearwatch.workload.Subscription;
 import org.nearwatch.workload.Tidewell;
 
 /**
@@ -58,7 +58,7 @@ final class Model {
   Model(Tidewell workload, int groupCount, double age) {
     this.workload = workload;
     groups = new GroupMap(workload, groupCount);
-    List<Post> places = LongStream.range(0, SAMPLED_PLACES).mapToObj(this::post).toList();
+    List<GeneratedPost> places = LongStream.range(0, SAMPLED_PLACES).mapToObj(this::post).toList();
     distances = eachGroup().mapToObj(group -> distances(groups.middles[group], places)).toList();
     int[] homes =
         LongStream.range(0, workload.options().subscriptions)
@@ -78,7 +78,7 @@ final class Model {
   }
 
   /** Notes a subscription's phrases, and returns its group. */
-  private int enrol(Subscription subscription) {
+  private int enrol(GeneratedSubscription subscription) {
     for (int[] keyword : subscription.phrases()) {
       if (keyword.length > 1) {
         phrases.computeIfAbsent(term(keyword), _ -> Spelling.join(keyword, Terms.WORD_GAP));
@@ -92,7 +92,7 @@ final class Model {
     return Terms.of(bytes, 0, bytes.length);
   }
 
-  private static float[] distances(Subscription from, List<Post> places) {
+  private static float[] distances(GeneratedSubscription from, List<GeneratedPost> places) {
     float[] rows = new float[places.size()];
     for (int i = 0; i < rows.length; i++) {
       double north = (double) places.get(i).latE7() - from.latE7();
@@ -121,12 +121,12 @@ final class Model {
     return new RecordBatch(known);
   }
 
-  private Post post(long number) {
+  private GeneratedPost post(long number) {
     return workload.post(number, 0);
   }
 
   byte[] record(long number) {
-    Post post = post(number);
+    GeneratedPost post = post(number);
     byte[] words = Spelling.join(post.words(), Terms.WORD_GAP);
     return Records.post(post.latE7(), post.lonE7(), words, post.isPlain() ? BODY : words);
   }
@@ -135,7 +135,7 @@ final class Model {
     Int2LongMap boxes = new Int2LongOpenHashMap();
     boxes.defaultReturnValue(Box.EMPTY);
     for (int i = 0; i < members.size(); i++) {
-      Subscription member = workload.subscription(members.getInt(i));
+      GeneratedSubscription member = workload.subscription(members.getInt(i));
       int[] terms = terms(member);
       long box = box(member, terms, group, age * (1 + (double) i / members.size()));
       for (int term : terms) {
@@ -145,14 +145,14 @@ final class Model {
     return boxes;
   }
 
-  static int[] terms(Subscription subscription) {
+  static int[] terms(GeneratedSubscription subscription) {
     int[] terms = new int[subscription.phrases().length];
     Arrays.setAll(terms, i -> term(subscription.phrases()[i]));
     return terms;
   }
 
   /** The box round a subscription's circle, once it has seen so many posts. */
-  long box(Subscription subscription, int[] terms, int group, double posts) {
+  long box(GeneratedSubscription subscription, int[] terms, int group, double posts) {
     double rate = 0;
     for (int term : terms) {
       rate += (mentions.get(term) + 0.5) / sampledPosts;

@@ -10,7 +10,7 @@ final class PlainScan {
   private PlainScan() {}
 
   /** Throws unless both copies of each group get exactly the picks that its boxes pass. */
-  static void check(Model model, Script script, List<Router> routers) {
+  static void check(Model model, RoutingScript script, List<Router> routers) {
     Tick tick = script.scenes.getLast().tick();
     RecordBatch batch = model.batch();
     tick.forEach(batch::add);
@@ -39,7 +39,8 @@ final class PlainScan {
     }
   }
 
-  private static int passed(Script script, Router router, int group, RecordBatch batch, int post) {
+  private static int passed(
+      RoutingScript script, Router router, int group, RecordBatch batch, int post) {
     int passed = 0;
     for (int t = batch.firstTerm(post); t < batch.firstTerm(post + 1); t++) {
       int term = batch.term(t);

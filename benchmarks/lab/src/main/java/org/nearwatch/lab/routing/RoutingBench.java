@@ -12,7 +12,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.nearwatch.lab.CpuClock;
-import org.nearwatch.lab.routing.Script.Scene;
+import org.nearwatch.lab.routing.RoutingScript.Scene;
 import org.nearwatch.lab.routing.Tally.Figure;
 import org.nearwatch.workload.Tidewell;
 import org.nearwatch.workload.WorkloadOptions;
@@ -68,7 +68,8 @@ public final class RoutingBench implements Runnable {
   @Override
   public void run() {
     Model model = new Model(validWorkload(), groups, agePosts);
-    Script script = new Script(model, (settle + seconds) * Script.TICKS_A_SECOND);
+    RoutingScript script =
+        new RoutingScript(model, (settle + seconds) * RoutingScript.TICKS_A_SECOND);
     print("For each post, all routers together, in the median second. Times are us of one core.");
     print(
         ROW,
@@ -105,7 +106,7 @@ public final class RoutingBench implements Runnable {
     }
   }
 
-  private void run(Model model, Script script, Sharing sharing, int count) {
+  private void run(Model model, RoutingScript script, Sharing sharing, int count) {
     long heapBefore = liveHeap();
     long pausedBefore = pausedMillis();
     int[][] dealt = model.groups.deal(matchers);
@@ -136,14 +137,14 @@ public final class RoutingBench implements Runnable {
   }
 
   /** For each measured second, the figures for each post. */
-  private List<Tally> play(Script script, List<Router> routers) {
+  private List<Tally> play(RoutingScript script, List<Router> routers) {
     int turns = routers.getFirst().part.turns();
     List<Tally> upkeep = Stream.generate(Tally::new).limit(settle + seconds + 1L).toList();
     List<Tally> routing = Stream.generate(Tally::new).limit(upkeep.size()).toList();
     int[] ticksRouted = new int[upkeep.size()];
     for (int tick = 0; tick < script.scenes.size(); tick++) {
       Scene scene = script.scenes.get(tick);
-      int second = tick / Script.TICKS_A_SECOND;
+      int second = tick / RoutingScript.TICKS_A_SECOND;
       ticksRouted[second] += tick % turns == 0 ? 1 : 0;
       for (Router router : routers) {
         router.keepUp(scene, upkeep.get(second));
@@ -157,7 +158,7 @@ public final class RoutingBench implements Runnable {
       each.add(new Tally());
       for (Figure figure : Figure.values()) {
         double perTick =
-            upkeep.get(second).get(figure) * turns / Script.TICKS_A_SECOND
+            upkeep.get(second).get(figure) * turns / RoutingScript.TICKS_A_SECOND
                 + routing.get(second).get(figure) / ticksRouted[second];
         each.getLast().add(figure, perTick / script.postsATick);
       }
@@ -188,9 +189,9 @@ public final class RoutingBench implements Runnable {
   }
 
   /** For each post, in the median tick of the last four seconds. */
-  private static double replayMicros(Script script, List<Router> routers, int[] groups) {
+  private static double replayMicros(RoutingScript script, List<Router> routers, int[] groups) {
     List<Scene> scenes =
-        script.scenes.reversed().stream().limit(4L * Script.TICKS_A_SECOND).toList();
+        script.scenes.reversed().stream().limit(4L * RoutingScript.TICKS_A_SECOND).toList();
     double[] nanos =
         scenes.stream()
             .mapToDouble(s -> routers.stream().mapToLong(r -> r.replay(s.tick(), groups)).sum())

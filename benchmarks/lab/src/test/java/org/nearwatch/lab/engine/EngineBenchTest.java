@@ -62,7 +62,7 @@ class EngineBenchTest {
   void theAuditCatchesAnEngineThatMissedATick() {
     Trials trials = new Trials(new WorkloadOptions(), 2000, 500, new PrintWriter(text));
     Trials.Warm warm = trials.warm(1000, Tuning.DEFAULT);
-    Audit audit = warm.traffic().audit;
+    SampleAudit audit = warm.traffic().audit;
     assertThat(audit.check("whole", warm.engine()::result)).isGreaterThan(900);
     warm.traffic().tick(20);
     assertThatIllegalStateException().isThrownBy(() -> audit.check("short", warm.engine()::result));

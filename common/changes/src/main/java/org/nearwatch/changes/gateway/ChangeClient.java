@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
+import org.nearwatch.changes.protocol.ChangeProtocol;
 import org.nearwatch.changes.protocol.Page;
 import org.nearwatch.changes.protocol.Part;
-import org.nearwatch.changes.protocol.Protocol;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
@@ -127,7 +127,7 @@ public final class ChangeClient {
   private void review() {
     if (!streams.isEmpty()) {
       Stream<Long> aims = streams.stream().filter(ChangeStream::isInRound).map(ChangeStream::aim);
-      matchers.review(plan.groups().keySet(), Protocol.newest(aims));
+      matchers.review(plan.groups().keySet(), ChangeProtocol.newest(aims));
     }
     List.copyOf(streams).forEach(ChangeStream::review);
   }

@@ -296,7 +296,7 @@ public final class ChangeStream {
   }
 
   private void ask(Lap lap) {
-    MatcherLink link = matchers.choose(lap, aim);
+    QuestionLink link = matchers.choose(lap, aim);
     if (link == null) {
       blocked.add(lap);
     } else {
@@ -305,7 +305,7 @@ public final class ChangeStream {
     }
   }
 
-  private void onAnswer(Lap lap, MatcherLink link, @Nullable Page page) {
+  private void onAnswer(Lap lap, QuestionLink link, @Nullable Page page) {
     asking--;
     if (!closed && isCurrent(lap)) {
       long before = lap.known();

@@ -3,8 +3,8 @@ package org.nearwatch.changes.gateway;
 import java.util.ArrayList;
 import java.util.List;
 import org.nearwatch.changes.protocol.Page;
+import org.nearwatch.changes.protocol.PageQuestion;
 import org.nearwatch.changes.protocol.Part;
-import org.nearwatch.changes.protocol.Question;
 import org.nearwatch.changes.protocol.Waits;
 
 /**
@@ -15,7 +15,7 @@ final class Lap {
   final int group;
 
   /** The matchers that have refused it at the present aim. */
-  final List<MatcherLink> refusers = new ArrayList<>(0);
+  final List<QuestionLink> refusers = new ArrayList<>(0);
 
   /**
    * The reader has every match that it asked for, up to here, that is still in a result, but for
@@ -68,8 +68,8 @@ final class Lap {
     return Math.min(known, waits.owedAfter());
   }
 
-  Question next(Part part, long aim) {
-    return new Question(group, owedAfter(), known, aim, cursor, part.toHash());
+  PageQuestion next(Part part, long aim) {
+    return new PageQuestion(group, owedAfter(), known, aim, cursor, part.toHash());
   }
 
   void advance(Part part, Page page) {

@@ -17,16 +17,16 @@ import org.nearwatch.core.io.Env;
 /** A link to each matcher, and the copies that they offer. */
 final class Matchers {
   /** As long as a matcher may be silent: one that speaks but stands still is of no more use. */
-  private static final long STALL_MILLIS = MatcherLink.SILENCE_MILLIS;
+  private static final long STALL_MILLIS = QuestionLink.SILENCE_MILLIS;
 
-  private record Copy(MatcherLink link, Offer offer) {}
+  private record Copy(QuestionLink link, Offer offer) {}
 
   /** Where a group stands, and when it last moved or had no group ahead of it. */
   private record Pace(long position, long soundAtMillis) {}
 
   private final Env env;
-  private final Map<Address, MatcherLink> links = new LinkedHashMap<>();
-  private final Map<MatcherLink, List<Offer>> offers = new LinkedHashMap<>();
+  private final Map<Address, QuestionLink> links = new LinkedHashMap<>();
+  private final Map<QuestionLink, List<Offer>> offers = new LinkedHashMap<>();
   private final Int2ObjectMap<List<Copy>> byGroup = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectMap<Pace> paces = new Int2ObjectOpenHashMap<>();
 
@@ -36,8 +36,8 @@ final class Matchers {
 
   /** Keeps links to these, and to no others. */
   void use(List<Address> addresses) {
-    List<MatcherLink> unwanted = new ArrayList<>(links.values());
-    Map<Address, MatcherLink> old = Map.copyOf(links);
+    List<QuestionLink> unwanted = new ArrayList<>(links.values());
+    Map<Address, QuestionLink> old = Map.copyOf(links);
     links.clear();
     for (Address address : addresses) {
       links.computeIfAbsent(
@@ -45,10 +45,10 @@ final class Matchers {
           _ ->
               old.containsKey(address)
                   ? old.get(address)
-                  : new MatcherLink(env, address, this::set));
+                  : new QuestionLink(env, address, this::set));
     }
     unwanted.removeAll(new HashSet<>(links.values()));
-    unwanted.forEach(MatcherLink::close);
+    unwanted.forEach(QuestionLink::close);
   }
 
   /** Has the matchers hold the aims, and notes which of the plan's groups stand still. */
@@ -97,8 +97,8 @@ final class Matchers {
   }
 
   /** The least busy matcher that may know the lap's group as of a position, if there is one. */
-  @Nullable MatcherLink choose(Lap lap, long at) {
-    MatcherLink best = null;
+  @Nullable QuestionLink choose(Lap lap, long at) {
+    QuestionLink best = null;
     for (Copy copy : byGroup.getOrDefault(lap.group, List.of())) {
       if (copy.offer.covers(at)
           && !lap.refusers.contains(copy.link)
@@ -109,7 +109,7 @@ final class Matchers {
     return best;
   }
 
-  private void set(MatcherLink link, List<Offer> latest) {
+  private void set(QuestionLink link, List<Offer> latest) {
     List<Offer> before = latest.isEmpty() ? offers.remove(link) : offers.put(link, latest);
     for (Offer offer : before == null ? List.<Offer>of() : before) {
       byGroup.computeIfPresent(

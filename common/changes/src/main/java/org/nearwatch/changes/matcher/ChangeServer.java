@@ -7,10 +7,10 @@ import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.changes.protocol.ChangeProtocol;
+import org.nearwatch.changes.protocol.ChangeProtocol.Reply;
 import org.nearwatch.changes.protocol.Offer;
-import org.nearwatch.changes.protocol.Protocol;
-import org.nearwatch.changes.protocol.Protocol.Reply;
-import org.nearwatch.changes.protocol.Question;
+import org.nearwatch.changes.protocol.PageQuestion;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
@@ -50,7 +50,7 @@ public final class ChangeServer {
     void read(long[] positions, int from, int bytes, Consumer<List<byte[]>> done);
   }
 
-  private record Asked(long id, Question question, long atNanos) {}
+  private record Asked(long id, PageQuestion question, long atNanos) {}
 
   private final Loop loop;
   private final Bodies bodies;
@@ -89,8 +89,8 @@ public final class ChangeServer {
     this.archive = archive;
     histories = new Histories(loop, historyBytes, spareBytes);
     cache = new RecordCache(historyBytes);
-    loop.every(Protocol.OFFER_MILLIS, this::patrol);
-    env.network().serve(Protocol.SERVICE, Gateway::new);
+    loop.every(ChangeProtocol.OFFER_MILLIS, this::patrol);
+    env.network().serve(ChangeProtocol.SERVICE, Gateway::new);
   }
 
   /** The copies that it serves, which the matcher keeps up to date. */
@@ -119,7 +119,7 @@ public final class ChangeServer {
       histories.keep(false);
       cache.clear();
     }
-    histories.trim(Protocol.newest(gateways.stream().flatMap(each -> each.aims.stream())));
+    histories.trim(ChangeProtocol.newest(gateways.stream().flatMap(each -> each.aims.stream())));
   }
 
   private void offer(List<Gateway> to) {
@@ -157,22 +157,22 @@ public final class ChangeServer {
   }
 
   private void answer(Link link, Asked asked) {
-    Question question = asked.question();
+    PageQuestion question = asked.question();
     queueNanos += loop.nowNanos() - asked.atNanos();
-    Search.Found found = histories.search(question, matchesAPage);
+    PageSearch.Found found = histories.search(question, matchesAPage);
     if (found == null) {
       refuse(link, asked);
       return;
     }
     LongFunction<byte @Nullable []> memory = post -> inMemory(question.group(), post);
-    Draft draft = new Draft(question, found, memory, Integer.MAX_VALUE);
+    PageDraft draft = new PageDraft(question, found, memory, Integer.MAX_VALUE);
     if (draft.missing().length == 0) {
       send(link, asked, draft, Reply.PAGE);
       return;
     }
     fetches++;
     long readAtNanos = loop.nowNanos();
-    Consumer<Draft> supplied =
+    Consumer<PageDraft> supplied =
         page -> {
           fetches--;
           fileNanos += loop.nowNanos() - readAtNanos;
@@ -188,7 +188,7 @@ public final class ChangeServer {
             draft.supply(kept, records);
             fetch(question.group(), draft, draft.missing(/* borrowed= */ true), supplied);
           } else {
-            Draft shorter = new Draft(question, found, memory, FETCHED_RECORDS);
+            PageDraft shorter = new PageDraft(question, found, memory, FETCHED_RECORDS);
             // A fetch also tells damage from a record that is no longer needed.
             fetch(question.group(), shorter, shorter.missing(), supplied);
           }
@@ -200,7 +200,7 @@ public final class ChangeServer {
     }
   }
 
-  private void fetch(int group, Draft draft, long[] posts, Consumer<Draft> supplied) {
+  private void fetch(int group, PageDraft draft, long[] posts, Consumer<PageDraft> supplied) {
     if (posts.length == 0) {
       supplied.accept(draft);
       return;
@@ -229,7 +229,7 @@ public final class ChangeServer {
   }
 
   /** A post that has left its result since may no longer be stored. */
-  private void send(Link link, Asked asked, Draft draft, Reply kind) {
+  private void send(Link link, Asked asked, PageDraft draft, Reply kind) {
     if (!draft.write(out.clear().u8(kind.ordinal()).varint(asked.id()))) {
       refuse(link, asked);
       return;
@@ -266,14 +266,14 @@ public final class ChangeServer {
     @Override
     public void onMessage(Link from, WireReader in) {
       long id = in.varlong();
-      if (id == Protocol.AIMS) {
+      if (id == ChangeProtocol.AIMS) {
         aims = in.list(WireReader::varlong);
         return;
       }
       if (waiting.size() >= MAX_WAITING) {
         throw new MalformedException("a gateway has asked over " + MAX_WAITING + " questions");
       }
-      waiting.add(new Asked(id, Question.read(in), loop.nowNanos()));
+      waiting.add(new Asked(id, PageQuestion.read(in), loop.nowNanos()));
       wake();
     }
 

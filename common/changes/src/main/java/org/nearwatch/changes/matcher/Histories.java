@@ -7,7 +7,7 @@ import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.changes.protocol.Offer;
-import org.nearwatch.changes.protocol.Question;
+import org.nearwatch.changes.protocol.PageQuestion;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.engine.Engine;
@@ -23,16 +23,16 @@ public final class Histories {
 
   private static final class Copy {
     final Engine engine;
-    final Marks marks = new Marks();
-    History history;
+    final StepMarks marks = new StepMarks();
+    CopyHistory history;
 
-    Copy(Engine engine, History history) {
+    Copy(Engine engine, CopyHistory history) {
       this.engine = engine;
       this.history = history;
     }
   }
 
-  private record Legacy(History history, long atMillis) {}
+  private record Legacy(CopyHistory history, long atMillis) {}
 
   private final Loop loop;
   private final long maxBytes;
@@ -60,10 +60,10 @@ public final class Histories {
   /** Takes a copy that is exact at {@code position}. */
   public void add(int group, Engine engine, long position) {
     Legacy legacy = legacies.remove(group);
-    History history =
+    CopyHistory history =
         legacy != null && legacy.history.position() == position
             ? legacy.history
-            : new History(position);
+            : new CopyHistory(position);
     engine.keepTrail(kept ? trails : null);
     copies.put(group, new Copy(engine, history));
   }
@@ -77,11 +77,11 @@ public final class Histories {
     copy.marks.stepped(tick, position, loop.nowMillis());
     Trail trail = kept ? copy.engine.takeTrail() : null;
     if (trail == null) {
-      copy.history = new History(position);
+      copy.history = new CopyHistory(position);
       return;
     }
     copy.history.add(position, trail);
-    addedBytes += History.bytesOf(trail);
+    addedBytes += CopyHistory.bytesOf(trail);
     if (addedBytes > maxBytes) {
       fit();
     }
@@ -92,7 +92,7 @@ public final class Histories {
     Copy parent = copies.get(group);
     if (kept && parent != null && step instanceof Step.SplitGroup split) {
       for (int child : split.into().groups()) {
-        History history = parent.history.copy(key -> split.into().locate(key) == child);
+        CopyHistory history = parent.history.copy(key -> split.into().locate(key) == child);
         legacies.put(child, new Legacy(history, loop.nowMillis()));
       }
     }
@@ -112,7 +112,7 @@ public final class Histories {
       legacies.clear();
       for (Copy copy : copies.values()) {
         copy.engine.keepTrail(on ? trails : null);
-        copy.history = new History(copy.history.position());
+        copy.history = new CopyHistory(copy.history.position());
       }
     }
   }
@@ -130,23 +130,23 @@ public final class Histories {
    */
   private void fit() {
     addedBytes = 0;
-    List<History> all = copies.values().stream().map(copy -> copy.history).toList();
+    List<CopyHistory> all = copies.values().stream().map(copy -> copy.history).toList();
     long spare = bytes() > maxBytes ? Math.max(0, spareBytes.getAsLong()) : 0;
     while (bytes() - Math.min(spare, heldBytes(all)) > maxBytes) {
       if (heldBytes(all) > maxBytes / 2 + spare) {
-        long aim = all.stream().mapToLong(History::oldestAim).min().orElseThrow();
+        long aim = all.stream().mapToLong(CopyHistory::oldestAim).min().orElseThrow();
         all.forEach(history -> history.release(aim));
       } else {
-        long oldest = all.stream().mapToLong(History::oldest).min().orElseThrow();
-        long newest = all.stream().mapToLong(History::position).max().orElseThrow();
+        long oldest = all.stream().mapToLong(CopyHistory::oldest).min().orElseThrow();
+        long newest = all.stream().mapToLong(CopyHistory::position).max().orElseThrow();
         // A sixteenth at a time takes few turns, and gives up little that would have fitted.
         all.forEach(history -> history.forgetThrough(oldest + (newest - oldest) / 16));
       }
     }
   }
 
-  private static long heldBytes(List<History> all) {
-    return all.stream().mapToLong(History::heldBytes).sum();
+  private static long heldBytes(List<CopyHistory> all) {
+    return all.stream().mapToLong(CopyHistory::heldBytes).sum();
   }
 
   long bytes() {
@@ -164,10 +164,10 @@ public final class Histories {
   }
 
   /** Null if the group is not here, or its results as of that position are not known. */
-  Search.@Nullable Found search(Question question, int matches) {
+  PageSearch.@Nullable Found search(PageQuestion question, int matches) {
     Copy copy = copies.get(question.group());
     return copy == null || !copy.history.knows(question.at())
         ? null
-        : Search.run(copy.engine, copy.history, question, matches);
+        : PageSearch.run(copy.engine, copy.history, question, matches);
   }
 }

@@ -1,7 +1,7 @@
 /**
  * The matcher's end of the stream of all changes. Start with {@link
- * org.nearwatch.changes.matcher.ChangeServer}. A {@code History} lets a {@code Search} see a copy
- * as it was a few seconds ago.
+ * org.nearwatch.changes.matcher.ChangeServer}. A {@code CopyHistory} lets a {@code PageSearch} see
+ * a copy as it was a few seconds ago.
  */
 @NullMarked
 package org.nearwatch.changes.matcher;

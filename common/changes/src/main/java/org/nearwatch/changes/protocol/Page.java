@@ -10,10 +10,11 @@ import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
-import org.nearwatch.delivery.Post;
+import org.nearwatch.delivery.SharedPost;
 
 /**
- * The answer to a {@link Question}. It stays bytes until it is visited, which any thread may do.
+ * The answer to a {@link PageQuestion}. It stays bytes until it is visited, which any thread may
+ * do.
  *
  * <pre>
  *   nextHash  {@link Waits}, then to the end of the message, for each result:
@@ -26,7 +27,7 @@ import org.nearwatch.delivery.Post;
  * @param cold whether the matcher had to read records from files
  */
 public record Page(
-    Question question,
+    PageQuestion question,
     long nextHash,
     Waits waits,
     boolean cold,
@@ -53,9 +54,13 @@ public record Page(
    */
   @SuppressWarnings("ArrayRecordComponent") // Handed over once, and never compared.
   public record Change(
-      SubscriptionKey key, byte[] owner, long[] order, List<Post> added, List<Cause> causes) {}
+      SubscriptionKey key,
+      byte[] owner,
+      long[] order,
+      List<SharedPost> added,
+      List<Cause> causes) {}
 
-  public static Page read(Question question, boolean cold, WireReader in) {
+  public static Page read(PageQuestion question, boolean cold, WireReader in) {
     long nextHash = in.i64();
     if (nextHash <= question.fromHash() || nextHash > question.toHash()) {
       throw new MalformedException("a page that ends at " + nextHash + " answers " + question);
@@ -77,8 +82,8 @@ public record Page(
 
   public void forEach(Consumer<Change> visitor) {
     WireReader in = new WireReader(data, from, length);
-    List<Post> posts = new ArrayList<>();
-    List<Post> added = new ArrayList<>();
+    List<SharedPost> posts = new ArrayList<>();
+    List<SharedPost> added = new ArrayList<>();
     List<Cause> causes = new ArrayList<>();
     while (in.hasMore()) {
       SubscriptionKey key = SubscriptionKey.read(in);
@@ -98,11 +103,11 @@ public record Page(
     }
   }
 
-  private static Cause causeOfPosting(Post post) {
+  private static Cause causeOfPosting(SharedPost post) {
     return PostFacts.replaces(post.record(), 0) ? Cause.EDITED : Cause.NEW;
   }
 
-  private static Post readPost(WireReader in, long position, List<Post> posts) {
+  private static SharedPost readPost(WireReader in, long position, List<SharedPost> posts) {
     int number = in.varint();
     if (number > posts.size()) {
       throw new MalformedException("a page has no record " + number);
@@ -112,18 +117,18 @@ public record Page(
     }
     byte[] record = in.bytes();
     Records.check(Records.POST, record, 0, record.length);
-    posts.add(new Post(position, record));
+    posts.add(new SharedPost(position, record));
     return posts.getLast();
   }
 
   /** Writes a page, one result after another. */
   public static final class Writer {
     private final WireWriter out;
-    private final Question question;
+    private final PageQuestion question;
     private final int nextHashAt;
     private int records;
 
-    public Writer(WireWriter out, Question question, Waits waits) {
+    public Writer(WireWriter out, PageQuestion question, Waits waits) {
       this.out = out;
       this.question = question;
       nextHashAt = out.reserve(Long.BYTES);

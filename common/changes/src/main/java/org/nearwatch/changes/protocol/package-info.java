@@ -1,6 +1,6 @@
 /**
  * What gateways and matchers say to each other about changes. Start with {@link
- * org.nearwatch.changes.protocol.Protocol}.
+ * org.nearwatch.changes.protocol.ChangeProtocol}.
  */
 @NullMarked
 package org.nearwatch.changes.protocol;

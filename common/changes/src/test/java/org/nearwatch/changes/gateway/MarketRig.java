@@ -30,10 +30,10 @@ import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.delivery.Bodies;
 import org.nearwatch.engine.Engine;
-import org.nearwatch.engine.Match;
+import org.nearwatch.engine.RankedMatch;
 import org.nearwatch.engine.Want;
 import org.nearwatch.testkit.Market;
-import org.nearwatch.testkit.Search;
+import org.nearwatch.testkit.MarketSearch;
 import org.nearwatch.testkit.SimWorld;
 
 /**
@@ -60,7 +60,7 @@ final class MarketRig implements ChangeSink {
   Runnable traffic = market::tick;
 
   /** Whose widens and fills are written in this tick. */
-  Predicate<Search> refills = _ -> true;
+  Predicate<MarketSearch> refills = _ -> true;
 
   /** How long the reader takes for a page. */
   int pageMillis;
@@ -71,7 +71,7 @@ final class MarketRig implements ChangeSink {
   ChangeStream stream;
 
   private final Map<Long, byte[]> records = new HashMap<>();
-  private final Map<Long, Search> searches = new HashMap<>();
+  private final Map<Long, MarketSearch> searches = new HashMap<>();
   private final Set<Long> everShort = new HashSet<>();
   private final Set<Told> distinct = new HashSet<>();
   private final Env gateway;
@@ -146,7 +146,7 @@ final class MarketRig implements ChangeSink {
     public void fetch(int group, long[] posts, int[] shards, Consumer<byte[][]> done) {
       for (int i = 0; i < posts.length; i++) {
         assertThat(
-                shards[i] == Match.NO_SHARD
+                shards[i] == RankedMatch.NO_SHARD
                     ? kept.contains(posts[i])
                     : shards[i] == posts[i] % Fill.MAX_SHARDS)
             .as("post %d is sought where it is", posts[i])
@@ -187,7 +187,7 @@ final class MarketRig implements ChangeSink {
 
   private void tick() {
     Engine engine = copies.getFirst().engine;
-    for (Search search : market.searchesAt(market.committed())) {
+    for (MarketSearch search : market.searchesAt(market.committed())) {
       Want want = engine.want(search.key.position());
       if (want != null && refills.test(search)) {
         if (want.needsWiden()) {
@@ -213,7 +213,7 @@ final class MarketRig implements ChangeSink {
     world.after(TICK_MILLIS, this::tick);
   }
 
-  boolean isShort(Search search) {
+  boolean isShort(MarketSearch search) {
     return copies.getFirst().engine.view(search.key.position()).isShort();
   }
 
@@ -226,7 +226,7 @@ final class MarketRig implements ChangeSink {
   }
 
   /** What the reader has been sent of one post for one subscription. */
-  List<Cause> causesOf(Search search, Market.Listing post) {
+  List<Cause> causesOf(MarketSearch search, Market.Listing post) {
     return told.stream()
         .filter(each -> each.subscription == search.key.position() && each.post == post.position)
         .map(Told::cause)
@@ -246,7 +246,7 @@ final class MarketRig implements ChangeSink {
 
   private void take(long position, Page.Change change) {
     long subscription = change.key().position();
-    Search search = searches.get(subscription);
+    MarketSearch search = searches.get(subscription);
     List<Long> order = Arrays.stream(change.order()).boxed().toList();
     assertThat(search.isLiveAt(position)).isTrue();
     assertThat(order).as("%s at %d", search, position).isEqualTo(search.resultAt(position));
@@ -270,7 +270,7 @@ final class MarketRig implements ChangeSink {
   public void progress(long position) {
     show(position, 0);
     progress.add(position);
-    for (Search search : market.searchesAt(position)) {
+    for (MarketSearch search : market.searchesAt(position)) {
       long subscription = search.key.position();
       List<Long> truth = search.resultAt(position);
       if (search.wish.existing() && !orders.containsKey(subscription)) {
@@ -292,7 +292,7 @@ final class MarketRig implements ChangeSink {
     }
   }
 
-  private boolean hasStayedSincePosted(Search search, long post, long position) {
+  private boolean hasStayedSincePosted(MarketSearch search, long post, long position) {
     return post > search.key.position()
         && market.ticks.stream()
             .mapToLong(Tick::endPosition)

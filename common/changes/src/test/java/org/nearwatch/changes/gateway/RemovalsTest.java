@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.nearwatch.changes.protocol.Cause;
 import org.nearwatch.core.plan.Plan.RejectedException;
 import org.nearwatch.testkit.Market.Listing;
-import org.nearwatch.testkit.Search;
+import org.nearwatch.testkit.MarketSearch;
 import org.nearwatch.testkit.Trade;
 
 /** Changes of results whose posts leave. The rig checks every event besides. */
@@ -28,17 +28,17 @@ class RemovalsTest {
     rig = new MarketRig(1, 1 << 20);
   }
 
-  private Search subscribe(String word, int k, boolean existing) {
+  private MarketSearch subscribe(String word, int k, boolean existing) {
     double cap = Double.POSITIVE_INFINITY;
     return rig.market.subscribe(
         0,
         0,
-        new Search.Wish(
-            k, 1, existing, cap, List.of(word), List.of(), List.of(), Search.ANY_PRICE));
+        new MarketSearch.Wish(
+            k, 1, existing, cap, List.of(word), List.of(), List.of(), MarketSearch.ANY_PRICE));
   }
 
   private Listing post(String word, int steps) {
-    return rig.market.post(steps * STEP, 0, word, Search.ANY_PRICE);
+    return rig.market.post(steps * STEP, 0, word, MarketSearch.ANY_PRICE);
   }
 
   /** Bikes at 10, 20, and so on. */
@@ -52,8 +52,8 @@ class RemovalsTest {
   }
 
   /** In each tick one more subscribes, and waits ten ticks for its fill, which is over a round. */
-  private List<Search> newcomers() {
-    List<Search> all = new ArrayList<>();
+  private List<MarketSearch> newcomers() {
+    List<MarketSearch> all = new ArrayList<>();
     rig.traffic =
         () -> {
           all.add(subscribe("bike", 1, true));
@@ -65,7 +65,7 @@ class RemovalsTest {
 
   @Test
   void trapAnOldPostThatMovesUpIsAddedAndARemovalAloneIsAChange() {
-    Search search = subscribe("bike", 1, false);
+    MarketSearch search = subscribe("bike", 1, false);
     List<Listing> posts = ladder(2);
 
     rig.market.remove(posts.getFirst());
@@ -80,7 +80,7 @@ class RemovalsTest {
 
   @Test
   void trapAShortResultComesWholeLaterWithWhatEnteredBeforeAndDuringItsWait() {
-    Search search = subscribe("bike", 3, false);
+    MarketSearch search = subscribe("bike", 3, false);
     List<Listing> posts = ladder(6);
     rig.refills = _ -> false;
     Listing before = post("bike", 1);
@@ -102,7 +102,7 @@ class RemovalsTest {
   @Test
   void trapAShortResultHoldsBackProgressAndResumingButNoOtherChange() {
     subscribe("bike", 1, false);
-    Search other = subscribe("sofa", 2, false);
+    MarketSearch other = subscribe("sofa", 2, false);
     List<Listing> posts = ladder(4);
     rig.refills = _ -> false;
     long whole = rig.market.committed();
@@ -123,7 +123,7 @@ class RemovalsTest {
   void aNewcomerThatComesAloneIsWaitedFor() {
     Listing post = ladder(1).getFirst();
     rig.refills = _ -> false;
-    Search search = subscribe("bike", 1, true);
+    MarketSearch search = subscribe("bike", 1, true);
     rig.world.runFor(3000);
     rig.refills = _ -> true;
 
@@ -136,10 +136,10 @@ class RemovalsTest {
   @Test
   void trapNewcomersThatAreShortAtEveryAimDoNotStarveProgress() {
     Listing post = ladder(1).getFirst();
-    List<Search> newcomers = newcomers();
+    List<MarketSearch> newcomers = newcomers();
 
     for (int n = 0; n < 10; n++) {
-      List<Search> earlier = List.copyOf(newcomers);
+      List<MarketSearch> earlier = List.copyOf(newcomers);
       rig.awaitProgress();
       rig.awaitProgress();
       rig.awaitProgress();
@@ -152,9 +152,9 @@ class RemovalsTest {
   void trapAPostToANewcomerThatProgressPassedOverIsNewAfterAResume() {
     newcomers();
     for (int n = 0; n < 20; n++) {
-      Search search = subscribe("sofa" + n, 1, true);
+      MarketSearch search = subscribe("sofa" + n, 1, true);
       Listing post = post("sofa" + n, 1);
-      Predicate<Search> others = rig.refills;
+      Predicate<MarketSearch> others = rig.refills;
       int filledAt = rig.market.ticks.size() + 12;
       rig.refills =
           each -> each.equals(search) ? rig.market.ticks.size() > filledAt : others.test(each);

@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.nearwatch.changes.protocol.PageQuestion;
 import org.nearwatch.changes.protocol.Part;
-import org.nearwatch.changes.protocol.Question;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
@@ -132,12 +132,12 @@ class HistoriesTest {
     engines.get(group).apply(batch);
   }
 
-  private static Question question(int group, long at) {
-    return new Question(group, 0, 0, at, 0, Part.HASHES);
+  private static PageQuestion question(int group, long at) {
+    return new PageQuestion(group, 0, 0, at, 0, Part.HASHES);
   }
 
   private void assertResultsAt(int group, long at) {
-    Search.Found found = histories.search(question(group, at), Integer.MAX_VALUE);
+    PageSearch.Found found = histories.search(question(group, at), Integer.MAX_VALUE);
     assertThat(found).isNotNull();
     long[] nearest = LongStream.range(0, K).map(i -> at - i).toArray();
     assertThat(found.changes())

@@ -35,7 +35,7 @@ final class Arrivals {
     }
     asked.warm(ids, waiting.size());
     for (int i = 0; i < waiting.size(); i++) {
-      tally.touched += asked.get(ids[i]) instanceof Watch watch ? watch.touchFurther() : 0;
+      tally.touched += asked.get(ids[i]) instanceof WatchState watch ? watch.touchFurther() : 0;
     }
     for (int i = 0; i < waiting.size(); i++) {
       Arrival arrival = waiting.get(i);

@@ -5,12 +5,12 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.nearwatch.core.record.Records;
-import org.nearwatch.delivery.Limits;
-import org.nearwatch.delivery.Post;
+import org.nearwatch.delivery.DeliveryLimits;
+import org.nearwatch.delivery.SharedPost;
 
 /** What one client holds, against its limits, and what it has done. */
 final class ClientTally {
-  final Limits limits;
+  final DeliveryLimits limits;
 
   /** Shared by all the clients of a gateway. */
   final AtomicInteger watches;
@@ -38,9 +38,9 @@ final class ClientTally {
       IntStream.rangeClosed(0, Records.MAX_K).mapToObj(long[]::new).toArray(long[][]::new);
 
   /** The same for a result's matches. */
-  final List<Post> matches = new ArrayList<>();
+  final List<SharedPost> matches = new ArrayList<>();
 
-  ClientTally(Limits limits, AtomicInteger watches) {
+  ClientTally(DeliveryLimits limits, AtomicInteger watches) {
     this.limits = limits;
     this.watches = watches;
   }

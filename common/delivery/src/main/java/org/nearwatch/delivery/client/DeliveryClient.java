@@ -11,9 +11,9 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.delivery.DeliveryLimits;
 import org.nearwatch.delivery.EventSink;
 import org.nearwatch.delivery.Lags;
-import org.nearwatch.delivery.Limits;
 import org.nearwatch.delivery.ReadOutcome;
 import org.nearwatch.delivery.Watching;
 
@@ -42,16 +42,17 @@ public final class DeliveryClient {
    * @param seat this client's number; clients with consecutive numbers prefer different copies
    */
   public DeliveryClient(Env env, int seat) {
-    this(env, seat, Limits.DEFAULT);
+    this(env, seat, DeliveryLimits.DEFAULT);
   }
 
   /** A client that holds no more than {@code limits}. */
-  public DeliveryClient(Env env, int seat, Limits limits) {
+  public DeliveryClient(Env env, int seat, DeliveryLimits limits) {
     this(new Trunks(env).own(), seat, limits, new AtomicInteger());
   }
 
   /** One of several clients, each on its own loop, that count their watches together. */
-  public DeliveryClient(Trunks.Berth berth, int seat, Limits limits, AtomicInteger watches) {
+  public DeliveryClient(
+      Trunks.Berth berth, int seat, DeliveryLimits limits, AtomicInteger watches) {
     Env env = berth.env;
     inbox = berth.inbox;
     loop = env.loop();

@@ -19,8 +19,8 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
+import org.nearwatch.delivery.DeliveryProtocol;
 import org.nearwatch.delivery.Lags;
-import org.nearwatch.delivery.Protocol;
 
 /**
  * Finds each subscription's {@link Source} by the plan, and keeps a link to every matcher.
@@ -33,11 +33,11 @@ import org.nearwatch.delivery.Protocol;
  * is behind or silent. So a sound cluster costs a thread the same however many groups it has.
  */
 final class Directory implements Source.Attention {
-  /** What each matcher is told: see {@link Protocol#PACE}. */
+  /** What each matcher is told: see {@link DeliveryProtocol#PACE}. */
   record Pace(int quietMillis, int creditBytes) {}
 
   /** As often as positions come. */
-  static final int PASS_MILLIS = Protocol.QUIET_MILLIS;
+  static final int PASS_MILLIS = DeliveryProtocol.QUIET_MILLIS;
 
   /** No group has this id. Its source keeps keys whose lane the plan does not have yet. */
   private static final int NOWHERE = 0;
@@ -109,7 +109,7 @@ final class Directory implements Source.Attention {
   /** A position that {@link #hasMatched} has found every group to have reached. */
   private long matched;
 
-  private Pace pace = new Pace(Protocol.QUIET_MILLIS, Protocol.LEAST_CREDIT_BYTES);
+  private Pace pace = new Pace(DeliveryProtocol.QUIET_MILLIS, DeliveryProtocol.LEAST_CREDIT_BYTES);
 
   /** How far the log has said that the feed goes. */
   private long committed;
@@ -319,7 +319,8 @@ final class Directory implements Source.Attention {
     planned = new IntOpenHashSet(plan.groups().keySet());
     relink();
     int frames = links.size() > LINKS_AT_HALF_RATE ? 3 : links.size() > LINKS_AT_FULL_RATE ? 2 : 1;
-    pace = new Pace(frames * Protocol.QUIET_MILLIS, CREDIT_BYTES / Math.max(1, links.size()));
+    pace =
+        new Pace(frames * DeliveryProtocol.QUIET_MILLIS, CREDIT_BYTES / Math.max(1, links.size()));
     for (Group group : plan.groups().values()) {
       List<Group.Holder> holders = group.holders();
       if (!holders.isEmpty()) {

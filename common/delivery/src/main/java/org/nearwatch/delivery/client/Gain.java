@@ -3,7 +3,7 @@ package org.nearwatch.delivery.client;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.nearwatch.delivery.Post;
+import org.nearwatch.delivery.SharedPost;
 
 /**
  * A version that is given by what it inserts into the one before it, whose last posts may fall out.
@@ -16,21 +16,21 @@ final class Gain extends Version {
   private int ranks;
 
   /** Those posts, nearest first. */
-  private Post[] posts;
+  private SharedPost[] posts;
 
-  Gain(long tick, int size, int ranks, Post[] posts) {
+  Gain(long tick, int size, int ranks, SharedPost[] posts) {
     super(tick, newestOf(posts));
     this.size = size;
     this.ranks = ranks;
     this.posts = posts;
-    for (Post post : posts) {
+    for (SharedPost post : posts) {
       bytes += post.record().length;
     }
   }
 
-  private static long newestOf(Post[] posts) {
+  private static long newestOf(SharedPost[] posts) {
     long newest = 0;
-    for (Post post : posts) {
+    for (SharedPost post : posts) {
       newest = Math.max(newest, post.position());
     }
     return newest;
@@ -46,7 +46,7 @@ final class Gain extends Version {
     // The earlier result's posts fill the other ranks, in order.
     int carried = Integer.expand(earlier.ranks, ~ranks) & ((1 << size) - 1);
     ranks |= carried;
-    Post[] all = new Post[Integer.bitCount(ranks)];
+    SharedPost[] all = new SharedPost[Integer.bitCount(ranks)];
     int own = 0;
     for (int left = ranks, i = 0; left != 0; left &= left - 1, i++) {
       boolean isCarried = (Integer.lowestOneBit(left) & carried) != 0;
@@ -56,8 +56,8 @@ final class Gain extends Version {
     posts = all;
   }
 
-  void addPosts(List<Post> to) {
-    for (Post post : posts) {
+  void addPosts(List<SharedPost> to) {
+    for (SharedPost post : posts) {
       to.add(post);
     }
   }
@@ -73,7 +73,7 @@ final class Gain extends Version {
 
   /** The same version with its order, given the one before it. It has yet to inherit bodies. */
   Whole whole(long[] earlier) {
-    @Nullable Post[] byRank = new Post[size];
+    @Nullable SharedPost[] byRank = new SharedPost[size];
     for (int rank = 0, i = 0; rank < size; rank++) {
       byRank[rank] = isNew(rank) ? posts[i++] : null;
     }
@@ -92,7 +92,7 @@ final class Gain extends Version {
 
   /** Gives its bodies to a later version, as far as that still has their posts. */
   void lendTo(Whole later) {
-    for (Post post : posts) {
+    for (SharedPost post : posts) {
       for (int rank = 0; rank < later.order.length; rank++) {
         if (later.order[rank] == post.position()) {
           later.posts[rank] = post;

@@ -20,8 +20,8 @@ import org.nearwatch.core.record.Records;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
-import org.nearwatch.delivery.Post;
-import org.nearwatch.delivery.Protocol;
+import org.nearwatch.delivery.DeliveryProtocol;
+import org.nearwatch.delivery.SharedPost;
 import org.nearwatch.delivery.WarmedMap;
 
 /** One thread's end of its channel to one matcher: it writes requests and reads frames. */
@@ -46,7 +46,7 @@ final class MatcherLink implements LinkHandler {
   private final Redial redial;
   private final WireWriter out = new WireWriter();
   private final WarmedMap<Interest> asked = new WarmedMap<>();
-  private final List<Post> frameBodies = new ArrayList<>();
+  private final List<SharedPost> frameBodies = new ArrayList<>();
 
   /** Listed, but not offered to their sources until their positions are known. */
   private final List<RemoteCopy> newCopies = new ArrayList<>();
@@ -76,7 +76,7 @@ final class MatcherLink implements LinkHandler {
     this.directory = directory;
     this.posts = posts;
     this.tally = tally;
-    redial = new Redial(env, node::address, Protocol.SERVICE, this);
+    redial = new Redial(env, node::address, DeliveryProtocol.SERVICE, this);
   }
 
   boolean isSilent() {
@@ -107,18 +107,18 @@ final class MatcherLink implements LinkHandler {
     Directory.Pace pace = directory.pace();
     if (!pace.equals(told) && redial.isOpen()) {
       told = pace;
-      out.u8(Protocol.PACE).varint(pace.quietMillis()).varint(pace.creditBytes());
+      out.u8(DeliveryProtocol.PACE).varint(pace.quietMillis()).varint(pace.creditBytes());
       send();
     }
   }
 
   void read(Interest interest, RemoteCopy copy, long floor) {
-    ask(interest, Protocol.READ, copy, floor);
+    ask(interest, DeliveryProtocol.READ, copy, floor);
     sendSoon();
   }
 
   void watch(Interest interest, RemoteCopy copy, long floor, long known, int flags, int width) {
-    ask(interest, Protocol.WATCH, copy, floor);
+    ask(interest, DeliveryProtocol.WATCH, copy, floor);
     out.varint(known).u8(flags).varint(width);
     sendSoon();
   }
@@ -133,7 +133,7 @@ final class MatcherLink implements LinkHandler {
 
   void forget(Interest interest) {
     if (asked.remove(interest.id) != null) {
-      out.u8(Protocol.FORGET).varint(interest.id);
+      out.u8(DeliveryProtocol.FORGET).varint(interest.id);
       sendSoon();
     }
   }
@@ -159,27 +159,28 @@ final class MatcherLink implements LinkHandler {
     Arrivals arrivals = new Arrivals(asked, tally);
     while (in.hasMore() && !pastUnknownLeap) {
       int kind = in.u8();
-      if (kind != Protocol.RESULT && kind != Protocol.GAINED) {
+      if (kind != DeliveryProtocol.RESULT && kind != DeliveryProtocol.GAINED) {
         arrivals.handOver();
       }
       switch (kind) {
-        case Protocol.LEAPT -> pastUnknownLeap = in.varlong() > directory.leaptTo();
-        case Protocol.COPIES -> readCopies(in);
-        case Protocol.POSITIONS -> readPositions(in);
-        case Protocol.CUT -> readCut(in);
-        case Protocol.RESULT, Protocol.FOUND -> readResult(kind == Protocol.FOUND, in, arrivals);
-        case Protocol.GAINED -> readGained(in, arrivals);
-        case Protocol.SAME -> tell(asked.get(in.varlong()), Interest::same);
-        case Protocol.HOLD -> tell(asked.get(in.varlong()), Interest::held);
-        case Protocol.GONE -> tell(asked.remove(in.varlong()), Interest::gone);
-        case Protocol.ENDED -> {
+        case DeliveryProtocol.LEAPT -> pastUnknownLeap = in.varlong() > directory.leaptTo();
+        case DeliveryProtocol.COPIES -> readCopies(in);
+        case DeliveryProtocol.POSITIONS -> readPositions(in);
+        case DeliveryProtocol.CUT -> readCut(in);
+        case DeliveryProtocol.RESULT, DeliveryProtocol.FOUND ->
+            readResult(kind == DeliveryProtocol.FOUND, in, arrivals);
+        case DeliveryProtocol.GAINED -> readGained(in, arrivals);
+        case DeliveryProtocol.SAME -> tell(asked.get(in.varlong()), Interest::same);
+        case DeliveryProtocol.HOLD -> tell(asked.get(in.varlong()), Interest::held);
+        case DeliveryProtocol.GONE -> tell(asked.remove(in.varlong()), Interest::gone);
+        case DeliveryProtocol.ENDED -> {
           Interest interest = asked.remove(in.varlong());
           long lostAt = in.varlong();
           tell(interest, (ended, at) -> ended.ended(at, lostAt));
         }
-        case Protocol.OTHER -> tell(asked.remove(in.varlong()), Interest::displaced);
-        case Protocol.MARK -> creditAfterTurns();
-        case Protocol.FULL -> {
+        case DeliveryProtocol.OTHER -> tell(asked.remove(in.varlong()), Interest::displaced);
+        case DeliveryProtocol.MARK -> creditAfterTurns();
+        case DeliveryProtocol.FULL -> {
           Interest interest = asked.remove(in.varlong());
           if (interest != null) {
             String what = interest instanceof Read ? "reads" : "watches";
@@ -242,13 +243,13 @@ final class MatcherLink implements LinkHandler {
       Records.check(Records.SUBSCRIBE, subscribe, 0, subscribe.length);
     }
     int head = in.u8();
-    int count = head & ~Protocol.DATED;
+    int count = head & ~DeliveryProtocol.DATED;
     long changedAt = head == count ? 0 : at.position() - in.varlong();
     long[] order = new long[count];
     for (int rank = 0; rank < count; rank++) {
       order[rank] = at.position() - in.varlong();
     }
-    @Nullable Post[] bodies = readBodies(in, order);
+    @Nullable SharedPost[] bodies = readBodies(in, order);
     Whole version =
         head == count
             ? Whole.result(at.tick(), order, bodies)
@@ -269,7 +270,7 @@ final class MatcherLink implements LinkHandler {
     long id = in.varlong();
     int count = in.u8();
     int ranks = readMask(in, count);
-    Post[] gained = new Post[Integer.bitCount(ranks)];
+    SharedPost[] gained = new SharedPost[Integer.bitCount(ranks)];
     for (int i = 0; i < gained.length; i++) {
       gained[i] = readBody(in);
     }
@@ -277,11 +278,11 @@ final class MatcherLink implements LinkHandler {
     arrivals.add(id, at, new Gain(at.tick(), count, ranks, gained));
   }
 
-  private @Nullable Post[] readBodies(WireReader in, long[] order) {
-    @Nullable Post[] bodies = new Post[order.length];
+  private @Nullable SharedPost[] readBodies(WireReader in, long[] order) {
+    @Nullable SharedPost[] bodies = new SharedPost[order.length];
     for (int left = readMask(in, order.length); left != 0; left &= left - 1) {
       int rank = Integer.numberOfTrailingZeros(left);
-      Post body = readBody(in);
+      SharedPost body = readBody(in);
       if (body.position() != order[rank]) {
         throw new MalformedException("body " + body.position() + " came for post " + order[rank]);
       }
@@ -298,7 +299,7 @@ final class MatcherLink implements LinkHandler {
     return mask;
   }
 
-  private Post readBody(WireReader in) {
+  private SharedPost readBody(WireReader in) {
     int number = in.varint();
     if (number == 0) {
       frameBodies.add(posts.read(cut().position() - in.varlong(), in));
@@ -323,7 +324,7 @@ final class MatcherLink implements LinkHandler {
     directory.afterTurns.execute(
         () -> {
           if (resets == resetsBefore) {
-            out.u8(Protocol.CREDIT);
+            out.u8(DeliveryProtocol.CREDIT);
             sendSoon();
           }
         });
@@ -337,7 +338,7 @@ final class MatcherLink implements LinkHandler {
   }
 
   private void sendSoon() {
-    if (out.size() >= Protocol.FRAME_BYTES) {
+    if (out.size() >= DeliveryProtocol.FRAME_BYTES) {
       send();
     } else if (!sendScheduled) {
       sendScheduled = true;

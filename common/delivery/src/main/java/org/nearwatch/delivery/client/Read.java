@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.wire.MalformedException;
-import org.nearwatch.delivery.Post;
 import org.nearwatch.delivery.ReadOutcome;
+import org.nearwatch.delivery.SharedPost;
 
 /** One read, from its start until it is answered or runs out of time. */
 final class Read extends Interest {
@@ -57,7 +57,7 @@ final class Read extends Interest {
 
   @Override
   void result(Cut cut, byte @Nullable [] subscribe, Whole version) {
-    List<Post> matches = Arrays.stream(version.posts).filter(Objects::nonNull).toList();
+    List<SharedPost> matches = Arrays.stream(version.posts).filter(Objects::nonNull).toList();
     if (subscribe == null || matches.size() < version.order.length) {
       throw new MalformedException("the answer to a read lacks bodies");
     }

@@ -21,13 +21,13 @@ final class Slots {
   /** They cover the 2 s that a result may be behind. */
   private static final int MOST_CUTS = 10;
 
-  private static final Comparator<Watch> OLDEST_FIRST =
+  private static final Comparator<WatchState> OLDEST_FIRST =
       Comparator.comparingLong(watch -> Objects.requireNonNull(watch.due).from);
 
   /** The watches with a due version: those of this pass from the cursor on, and the others. */
-  private List<Watch> pass = new ArrayList<>(0);
+  private List<WatchState> pass = new ArrayList<>(0);
 
-  private List<Watch> waiting = new ArrayList<>(0);
+  private List<WatchState> waiting = new ArrayList<>(0);
   private int cursor;
 
   /** A cut, and the watches that have had a version from between it and the next. */
@@ -38,7 +38,7 @@ final class Slots {
     final long position;
 
     final long chosenMillis;
-    List<Watch> later = new ArrayList<>(0);
+    List<WatchState> later = new ArrayList<>(0);
     long laterBefore = Long.MAX_VALUE;
 
     Stop(long tick, long position, long chosenMillis) {
@@ -72,15 +72,15 @@ final class Slots {
   }
 
   /** Those that the last pass could not send, and those that have changed since. */
-  List<Watch> waiting() {
+  List<WatchState> waiting() {
     return waiting;
   }
 
-  void addDue(Watch watch) {
+  void addDue(WatchState watch) {
     waiting.add(watch);
   }
 
-  void addLater(Watch watch, Version version) {
+  void addLater(WatchState watch, Version version) {
     Stop stop = stopBefore(version);
     stop.later.add(watch);
     stop.laterBefore = Math.min(stop.laterBefore, version.before);
@@ -119,7 +119,7 @@ final class Slots {
   }
 
   void beginPass(long position) {
-    List<Watch> done = pass;
+    List<WatchState> done = pass;
     done.clear();
     pass = waiting;
     waiting = done;
@@ -155,9 +155,9 @@ final class Slots {
   }
 
   /** The next watch of this pass whose due version holds at or past a position, if any. */
-  @Nullable Watch next(long position) {
+  @Nullable WatchState next(long position) {
     while (isInPass()) {
-      Watch watch = pass.get(cursor++);
+      WatchState watch = pass.get(cursor++);
       if (watch.dueThrough() >= position) {
         return watch;
       }
@@ -170,7 +170,7 @@ final class Slots {
    * The position at which to show the version that {@link #next} just gave. As many of this pass as
    * can will share it, which the compact form needs, and none of them is overtaken by it.
    */
-  long sharedPosition(long position, Watch watch) {
+  long sharedPosition(long position, WatchState watch) {
     long newest = Objects.requireNonNull(watch.due).from;
     for (int i = cursor; i < pass.size(); i++) {
       newest = Math.max(newest, Objects.requireNonNull(pass.get(i).due).from);
@@ -182,14 +182,14 @@ final class Slots {
    * The end of a tick, at or past a position, at which to show the version that {@link #next} just
    * gave. It overtakes no more of this pass than that position does.
    */
-  long firstCutFrom(long position, Watch watch) {
+  long firstCutFrom(long position, WatchState watch) {
     return Math.min(watch.dueThrough(), leastThrough(cursor, position));
   }
 
   /** The last position at which no unsent version is news to the reader. */
   long sentThrough() {
     long through = laterBefore();
-    for (Watch watch : waiting) {
+    for (WatchState watch : waiting) {
       through = Math.min(through, watch.servedThrough());
     }
     for (int i = cursor; i < pass.size(); i++) {
@@ -230,10 +230,10 @@ final class Slots {
   }
 
   /** Goes on to the next cut, and adds to {@code asleep} the watches that had dropped versions. */
-  void leaveCut(List<Watch> asleep) {
+  void leaveCut(List<WatchState> asleep) {
     Stop left = stops.removeFirst();
     firstTick = stops.isEmpty() ? Long.MAX_VALUE : stops.getFirst().tick;
-    for (Watch watch : left.later) {
+    for (WatchState watch : left.later) {
       if (watch.later == null) {
         asleep.add(watch);
       }
@@ -242,7 +242,7 @@ final class Slots {
   }
 
   /** The same for all cuts, so that every version is due. */
-  void leaveCuts(List<Watch> asleep) {
+  void leaveCuts(List<WatchState> asleep) {
     while (standsAtCut()) {
       leaveCut(asleep);
     }
@@ -260,24 +260,24 @@ final class Slots {
           new ArrayList<>(stops.stream().flatMap(stop -> stop.later.stream()).distinct().toList());
       stops.subList(1, stops.size()).clear();
     }
-    for (Watch watch : first.later) {
-      if (watch.later != null && watch.state() != Watch.State.ENDED) {
+    for (WatchState watch : first.later) {
+      if (watch.later != null && watch.state() != WatchState.State.ENDED) {
         watch.sleep(/* all= */ false);
       }
     }
   }
 
   /** Drops every result, and adds to {@code asleep} the watches that had one. */
-  void dropAll(List<Watch> asleep) {
+  void dropAll(List<WatchState> asleep) {
     leaveCuts(asleep);
     waiting.addAll(pass.subList(cursor, pass.size()));
-    List<Watch> ended = new ArrayList<>(0);
-    for (Watch watch : waiting) {
-      if (watch.state() == Watch.State.ENDED) {
+    List<WatchState> ended = new ArrayList<>(0);
+    for (WatchState watch : waiting) {
+      if (watch.state() == WatchState.State.ENDED) {
         ended.add(watch);
         continue;
       }
-      if (watch.state() != Watch.State.ASLEEP) {
+      if (watch.state() != WatchState.State.ASLEEP) {
         asleep.add(watch);
       }
       watch.sleep(/* all= */ true);

@@ -17,8 +17,8 @@ import org.nearwatch.core.io.Network;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.delivery.DeliveryProtocol;
 import org.nearwatch.delivery.Parcels;
-import org.nearwatch.delivery.Protocol;
 
 /**
  * Lets all the threads of a gateway reach each matcher over one link, a <em>trunk</em>. A packet
@@ -165,7 +165,8 @@ public final class Trunks {
       if (channel == null) {
         throw new MalformedException("channel " + number + " was never opened");
       }
-      boolean isBare = frame.hasMore() && frame.array()[frame.offset()] == Protocol.POSITIONS;
+      boolean isBare =
+          frame.hasMore() && frame.array()[frame.offset()] == DeliveryProtocol.POSITIONS;
       channel.hand(() -> channel.read(frame), isBare ? Inbox.News.POSITIONS : Inbox.News.RESULTS);
     }
   }

@@ -8,9 +8,9 @@ import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Tick;
+import org.nearwatch.delivery.DeliveryProtocol;
 import org.nearwatch.delivery.EventSink;
-import org.nearwatch.delivery.Post;
-import org.nearwatch.delivery.Protocol;
+import org.nearwatch.delivery.SharedPost;
 import org.nearwatch.delivery.Watching;
 
 /**
@@ -54,13 +54,13 @@ public final class WatchStream {
   private final Intake intake = new Intake();
   private final Unanswered unanswered = new Unanswered();
   private final ProgressClock progress;
-  private final Watch.Owner owner = new Owner();
+  private final WatchState.Owner owner = new Owner();
   private final Runnable waker = this::wakeAfterLastWrite;
   private final Alarm alarm;
   private final Alarm lingering;
   private final IntSupplier turn = this::takeTurn;
-  private final @Nullable Watch[] watches;
-  private final List<Watch> asleep = new ArrayList<>(0);
+  private final @Nullable WatchState[] watches;
+  private final List<WatchState> asleep = new ArrayList<>(0);
 
   /** The groups that it watches, each with its number of watches. */
   private final Object2IntLinkedOpenHashMap<Source> sources = new Object2IntLinkedOpenHashMap<>(1);
@@ -116,7 +116,7 @@ public final class WatchStream {
     lingering = new Alarm(streams.scheduler, this::wake);
     progress = new ProgressClock(request.progressMillis(), directory, now());
     live = request.keys().size();
-    watches = new Watch[live];
+    watches = new WatchState[live];
     knownAt = request.knownAt();
     position = Math.max(1, Math.max(request.minPosition(), knownAt));
     wroteMillis = now() - Linger.MOST_MILLIS;
@@ -159,7 +159,7 @@ public final class WatchStream {
       return;
     }
     closed = true;
-    for (Watch watch : watches) {
+    for (WatchState watch : watches) {
       if (watch != null) {
         watch.close();
       }
@@ -191,7 +191,7 @@ public final class WatchStream {
     // The other watches are served as far as their groups, which the directory reviews.
     long served =
         started < watches.length ? 0 : Math.min(unanswered.exactThrough(), slots.sentThrough());
-    for (Watch watch : asleep) {
+    for (WatchState watch : asleep) {
       served = Math.min(served, watch.servedThrough());
     }
     boolean overdue = served == 0 && now() - excusedMillis >= FIRST_RESULT_MILLIS;
@@ -261,7 +261,7 @@ public final class WatchStream {
         newsMillis = slots.isInPass() ? now() : newsMillis;
       }
       while (slots.isInPass() && mayGoOn()) {
-        Watch watch = slots.next(position);
+        WatchState watch = slots.next(position);
         if (watch != null) {
           send(watch);
         }
@@ -318,7 +318,7 @@ public final class WatchStream {
   }
 
   private boolean hasNewsLeft() {
-    for (Watch watch : slots.waiting()) {
+    for (WatchState watch : slots.waiting()) {
       if (watch.dueThrough() >= position) {
         return true;
       }
@@ -344,9 +344,11 @@ public final class WatchStream {
   private boolean awaitLateGroups() {
     long now = now();
     boolean worthIt = false;
-    for (Watch overtaken : slots.waiting()) {
+    for (WatchState overtaken : slots.waiting()) {
       Source source = overtaken.source;
-      if (source != null && overtaken.later == null && overtaken.state() == Watch.State.CURRENT) {
+      if (source != null
+          && overtaken.later == null
+          && overtaken.state() == WatchState.State.CURRENT) {
         worthIt |= await(source, now, progress.isOverdue(now));
       }
     }
@@ -367,7 +369,7 @@ public final class WatchStream {
     long stoppedAt = source.stoppedAtMillis(mustWait);
     if (now < stoppedAt) {
       alarm.set(stoppedAt);
-      streams.scheduler.awaitsGroup(Math.min(stoppedAt, now + 2 * Protocol.QUIET_MILLIS));
+      streams.scheduler.awaitsGroup(Math.min(stoppedAt, now + 2 * DeliveryProtocol.QUIET_MILLIS));
     }
     return now < stoppedAt;
   }
@@ -429,7 +431,7 @@ public final class WatchStream {
     return last;
   }
 
-  private void send(Watch watch) {
+  private void send(WatchState watch) {
     Version due = Objects.requireNonNull(watch.due);
     EventSink.Ending ending = due instanceof Whole whole ? whole.ending : null;
     if (due.from > position) {
@@ -439,7 +441,7 @@ public final class WatchStream {
       position = slots.firstCutFrom(position, watch);
       isPositionGiven = false;
     }
-    List<Post> matches = tally.matches;
+    List<SharedPost> matches = tally.matches;
     matches.clear();
     long[] order = watch.take(matches);
     if (order == null) {
@@ -505,7 +507,7 @@ public final class WatchStream {
   private void start(int index) {
     SubscriptionKey key = request.keys().get(index);
     long known = key != null && key.position() <= knownAt ? knownAt : 0;
-    Watch watch = new Watch(owner, tally, index, key == null ? NEVER_ISSUED : key, known);
+    WatchState watch = new WatchState(owner, tally, index, key == null ? NEVER_ISSUED : key, known);
     watches[index] = watch;
     if (key == null) {
       watch.end(new Cut(0, 0, position), EventSink.Ending.UNKNOWN);
@@ -536,7 +538,7 @@ public final class WatchStream {
     return streams.scheduler.nowMillis();
   }
 
-  private final class Owner implements Watch.Owner {
+  private final class Owner implements WatchState.Owner {
     @Override
     public boolean isDelta() {
       return request.delta();
@@ -568,7 +570,7 @@ public final class WatchStream {
     }
 
     @Override
-    public void hasDue(Watch watch) {
+    public void hasDue(WatchState watch) {
       slots.addDue(watch);
     }
 
@@ -578,7 +580,7 @@ public final class WatchStream {
     }
 
     @Override
-    public void hasLater(Watch watch, Version version) {
+    public void hasLater(WatchState watch, Version version) {
       slots.addLater(watch, version);
     }
 

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.delivery.EventSink.Ending;
-import org.nearwatch.delivery.Post;
+import org.nearwatch.delivery.SharedPost;
 
 /** A version that has its result's whole order, or that is the subscription's end. */
 final class Whole extends Version {
@@ -14,7 +14,7 @@ final class Whole extends Version {
   final long[] order;
 
   /** The bodies that the reader will need, by rank. */
-  final @Nullable Post[] posts;
+  final @Nullable SharedPost[] posts;
 
   final @Nullable Ending ending;
 
@@ -23,7 +23,7 @@ final class Whole extends Version {
 
   private Whole(
       long[] order,
-      @Nullable Post[] posts,
+      @Nullable SharedPost[] posts,
       @Nullable Ending ending,
       long tick,
       long from,
@@ -36,7 +36,7 @@ final class Whole extends Version {
   }
 
   /** A result that only ever gains posts, and so last changed at its newest. */
-  static Whole result(long tick, long[] order, @Nullable Post[] posts) {
+  static Whole result(long tick, long[] order, @Nullable SharedPost[] posts) {
     long from = 0;
     for (long post : order) {
       from = Math.max(from, post);
@@ -44,16 +44,16 @@ final class Whole extends Version {
     return new Whole(order, posts, null, tick, from, /* isDated= */ false);
   }
 
-  static Whole dated(long tick, long changedAt, long[] order, @Nullable Post[] posts) {
+  static Whole dated(long tick, long changedAt, long[] order, @Nullable SharedPost[] posts) {
     return new Whole(order, posts, null, tick, changedAt, /* isDated= */ true);
   }
 
   static Whole empty(long since, long tick) {
-    return new Whole(NO_POSTS, new Post[0], null, tick, since, /* isDated= */ false);
+    return new Whole(NO_POSTS, new SharedPost[0], null, tick, since, /* isDated= */ false);
   }
 
   static Whole end(Ending ending, long tick, long position) {
-    return new Whole(NO_POSTS, new Post[0], ending, tick, position, /* isDated= */ false);
+    return new Whole(NO_POSTS, new SharedPost[0], ending, tick, position, /* isDated= */ false);
   }
 
   @Override
@@ -80,7 +80,7 @@ final class Whole extends Version {
         }
         posts[rank] = base.posts[old];
       }
-      Post post = posts[rank];
+      SharedPost post = posts[rank];
       if (post == null && order[rank] > known) {
         return false;
       }
@@ -90,9 +90,9 @@ final class Whole extends Version {
   }
 
   /** Adds the bodies that it has of its posts after a position, nearest first. */
-  void addPostsAfter(long position, List<Post> to) {
+  void addPostsAfter(long position, List<SharedPost> to) {
     for (int rank = 0; rank < order.length; rank++) {
-      Post post = posts[rank];
+      SharedPost post = posts[rank];
       if (post != null && order[rank] > position) {
         to.add(post);
       }
@@ -105,7 +105,7 @@ final class Whole extends Version {
    *
    * @param resends also those that lie past the first of its posts that is gone
    */
-  void addPostsSince(long[] earlier, boolean resends, List<Post> to) {
+  void addPostsSince(long[] earlier, boolean resends, List<SharedPost> to) {
     int next = 0;
     for (int rank = 0; rank < order.length; rank++) {
       int found = next;

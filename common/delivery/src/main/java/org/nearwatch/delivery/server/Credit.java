@@ -3,7 +3,7 @@ package org.nearwatch.delivery.server;
 import java.util.ArrayDeque;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.wire.MalformedException;
-import org.nearwatch.delivery.Protocol;
+import org.nearwatch.delivery.DeliveryProtocol;
 
 /**
  * What a link has sent that its gateway has not yet dealt with. The first results among it say
@@ -45,7 +45,7 @@ final class Credit {
   private final Total total;
   private final ArrayDeque<Mark> marks = new ArrayDeque<>();
   private Mark repaid = new Mark(0, 0, 0);
-  private int grantedBytes = Protocol.LEAST_CREDIT_BYTES;
+  private int grantedBytes = DeliveryProtocol.LEAST_CREDIT_BYTES;
   private long unmarkedWork;
   private long firstWork;
   private long linkBytes;
@@ -61,7 +61,7 @@ final class Credit {
   }
 
   void grant(int bytes) {
-    grantedBytes = Math.clamp(bytes, Protocol.LEAST_CREDIT_BYTES, OVERDRAFT_BYTES);
+    grantedBytes = Math.clamp(bytes, DeliveryProtocol.LEAST_CREDIT_BYTES, OVERDRAFT_BYTES);
   }
 
   /** Counts a result that took so many bytes on the link. */
@@ -99,7 +99,7 @@ final class Credit {
   /** Links that have stalled may use up the total, so each keeps a little credit of its own. */
   boolean isOverdrawn() {
     return linkBytes - repaid.linkBytes()
-        > (total.bytes > total.mostBytes ? Protocol.LEAST_CREDIT_BYTES : OVERDRAFT_BYTES);
+        > (total.bytes > total.mostBytes ? DeliveryProtocol.LEAST_CREDIT_BYTES : OVERDRAFT_BYTES);
   }
 
   /**

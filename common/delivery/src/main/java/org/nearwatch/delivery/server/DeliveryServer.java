@@ -12,7 +12,7 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.delivery.Bodies;
-import org.nearwatch.delivery.Protocol;
+import org.nearwatch.delivery.DeliveryProtocol;
 import org.nearwatch.delivery.Slicer;
 import org.nearwatch.engine.Engine;
 
@@ -27,7 +27,7 @@ public final class DeliveryServer {
   public static final int MAX_REQUESTS = 2_000_000;
 
   /** Often enough to keep heartbeats within half of their time while the feed rests. */
-  private static final int PATROL_MILLIS = Protocol.HEARTBEAT_MILLIS / 2;
+  private static final int PATROL_MILLIS = DeliveryProtocol.HEARTBEAT_MILLIS / 2;
 
   /** Requests may take a sixteenth of the heap, so this makes an eighth. */
   private static final long UNPAID_BYTES_A_REQUEST = 256;
@@ -68,7 +68,7 @@ public final class DeliveryServer {
     unpaid = new Credit.Total(UNPAID_BYTES_A_REQUEST * maxRequests);
     answers = new Slicer(loop, this::answerSome, this::flush);
     patrol = loop.every(PATROL_MILLIS, this::flush);
-    env.network().serve(Protocol.SERVICE, link -> new GatewayTrunk(this, link));
+    env.network().serve(DeliveryProtocol.SERVICE, link -> new GatewayTrunk(this, link));
   }
 
   /** Offers a copy that has applied the feed through {@code position}, in place of any earlier. */

@@ -13,12 +13,12 @@ import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.delivery.Bodies;
-import org.nearwatch.delivery.Protocol;
+import org.nearwatch.delivery.DeliveryProtocol;
 import org.nearwatch.engine.Fates;
-import org.nearwatch.engine.Match;
+import org.nearwatch.engine.RankedMatch;
 import org.nearwatch.engine.SubscriptionView;
 
-/** Builds the frames of one channel to a gateway, as {@link Protocol} lays them out. */
+/** Builds the frames of one channel to a gateway, as {@link DeliveryProtocol} lays them out. */
 final class FrameWriter {
   /** What came of an attempt to write a request's present result. */
   enum Outcome {
@@ -39,7 +39,7 @@ final class FrameWriter {
   private static final int FIRST_BYTES = 1024;
 
   /** There is a writer for each thread of each gateway, so none keeps the room for large bodies. */
-  private static final int KEPT_BYTES = 4 * Protocol.FRAME_BYTES;
+  private static final int KEPT_BYTES = 4 * DeliveryProtocol.FRAME_BYTES;
 
   private final Loop loop;
   private final Consumer<WireWriter> channel;
@@ -77,7 +77,7 @@ final class FrameWriter {
     return missing.toLongArray();
   }
 
-  /** The {@link Match#shard} of each. */
+  /** The {@link RankedMatch#shard} of each. */
   int[] missingShards() {
     return missingShards.toIntArray();
   }
@@ -96,7 +96,7 @@ final class FrameWriter {
     }
     boolean isChange = request.state == Request.State.DIRTY;
     if (!isChange && view.key().check() != request.check) {
-      mark(Protocol.OTHER, request, before);
+      mark(DeliveryProtocol.OTHER, request, before);
       return Outcome.GONE;
     }
     if (view.isShort()) {
@@ -113,13 +113,13 @@ final class FrameWriter {
       changedAt = Math.max(changedAt, entered[rank]);
     }
     if (!request.isRead && changedAt <= request.known) {
-      mark(Protocol.SAME, request, before);
+      mark(DeliveryProtocol.SAME, request, before);
       return Outcome.WRITTEN;
     }
     missing.clear();
     missingShards.clear();
     byte[] subscribe =
-        request.isRead ? find(request, request.subscription, Match.NO_SHARD, fetched) : null;
+        request.isRead ? find(request, request.subscription, RankedMatch.NO_SHARD, fetched) : null;
     long bodiesAfter = request.bodiesAfter(view.lostAt());
     int mask = 0;
     for (int rank = 0; rank < count; rank++) {
@@ -135,14 +135,17 @@ final class FrameWriter {
     }
     int start = out.size();
     cut(request.copy, before);
-    boolean onlyGained = !isDated && request.hasOrder && !request.has(Protocol.ALL_BODIES);
-    out.u8(request.isRead ? Protocol.FOUND : onlyGained ? Protocol.GAINED : Protocol.RESULT);
+    boolean onlyGained = !isDated && request.hasOrder && !request.has(DeliveryProtocol.ALL_BODIES);
+    out.u8(
+        request.isRead
+            ? DeliveryProtocol.FOUND
+            : onlyGained ? DeliveryProtocol.GAINED : DeliveryProtocol.RESULT);
     out.varint(request.id);
     if (subscribe != null) {
       out.bytes(subscribe);
     }
     if (isDated) {
-      out.u8(count | Protocol.DATED).varint(cutPosition - changedAt);
+      out.u8(count | DeliveryProtocol.DATED).varint(cutPosition - changedAt);
     } else {
       out.u8(count);
     }
@@ -167,32 +170,33 @@ final class FrameWriter {
   private void gone(Request request, long before) {
     Fates.Fate fate = request.copy.engine.fates().of(request.subscription);
     if (fate == null || fate.key().check() != request.check) {
-      mark(Protocol.GONE, request, before);
+      mark(DeliveryProtocol.GONE, request, before);
     } else {
       cut(request.copy, before);
-      out.u8(Protocol.ENDED).varint(request.id).varint(fate.lost() ? fate.position() : 0);
+      out.u8(DeliveryProtocol.ENDED).varint(request.id).varint(fate.lost() ? fate.position() : 0);
       sendIfFull();
     }
   }
 
   void hold(Request watch, long before) {
     tally.holds++;
-    mark(Protocol.HOLD, watch, before);
+    mark(DeliveryProtocol.HOLD, watch, before);
   }
 
   void full(long id) {
-    out.u8(Protocol.FULL).varint(id);
+    out.u8(DeliveryProtocol.FULL).varint(id);
     sendIfFull();
   }
 
   void leapt(long position) {
     if (position > 0) {
-      out.u8(Protocol.LEAPT).varint(position);
+      out.u8(DeliveryProtocol.LEAPT).varint(position);
     }
   }
 
   void copies(Collection<ServedCopy> copies) {
-    out.u8(Protocol.COPIES).list(copies, (copy, to) -> to.varint(copy.serial).varint(copy.group));
+    out.u8(DeliveryProtocol.COPIES)
+        .list(copies, (copy, to) -> to.varint(copy.serial).varint(copy.group));
   }
 
   void positions(
@@ -214,13 +218,13 @@ final class FrameWriter {
       }
       index++;
     }
-    out.u8(Protocol.POSITIONS).varint(takenUp).varint(tick).varint(highest).varint(count);
+    out.u8(DeliveryProtocol.POSITIONS).varint(takenUp).varint(tick).varint(highest).varint(count);
     out.raw(behind.array(), 0, behind.size());
   }
 
   void send() {
     if (credit.spendOnFrame(out.size(), loop.nowMillis())) {
-      out.u8(Protocol.MARK);
+      out.u8(DeliveryProtocol.MARK);
     }
     channel.accept(out);
     tally.frames++;
@@ -263,7 +267,10 @@ final class FrameWriter {
     if (copy.position != cutPosition || before != cutBefore) {
       cutPosition = copy.position;
       cutBefore = before;
-      out.u8(Protocol.CUT).varint(copy.tick).varint(cutPosition).varint(cutPosition - before);
+      out.u8(DeliveryProtocol.CUT)
+          .varint(copy.tick)
+          .varint(cutPosition)
+          .varint(cutPosition - before);
     }
   }
 
@@ -274,7 +281,7 @@ final class FrameWriter {
   }
 
   private void sendIfFull() {
-    if (out.size() - bodyBytes >= Protocol.FRAME_BYTES || bodyBytes >= BODY_BYTES) {
+    if (out.size() - bodyBytes >= DeliveryProtocol.FRAME_BYTES || bodyBytes >= BODY_BYTES) {
       send();
     }
   }

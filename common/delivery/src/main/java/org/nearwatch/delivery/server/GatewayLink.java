@@ -18,7 +18,7 @@ import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.delivery.Bodies;
-import org.nearwatch.delivery.Protocol;
+import org.nearwatch.delivery.DeliveryProtocol;
 import org.nearwatch.delivery.server.FrameWriter.Outcome;
 import org.nearwatch.delivery.server.Request.State;
 
@@ -55,7 +55,7 @@ final class GatewayLink {
 
   private long lastId;
   private int fetches;
-  private int quietMillis = Protocol.QUIET_MILLIS;
+  private int quietMillis = DeliveryProtocol.QUIET_MILLIS;
   private boolean unreported;
   private int copiesVersion = -1;
   private long sentSteps;
@@ -82,18 +82,21 @@ final class GatewayLink {
     while (in.hasMore()) {
       int kind = in.u8();
       switch (kind) {
-        case Protocol.WATCH, Protocol.READ -> admit(kind == Protocol.READ, in);
-        case Protocol.FORGET -> {
+        case DeliveryProtocol.WATCH, DeliveryProtocol.READ ->
+            admit(kind == DeliveryProtocol.READ, in);
+        case DeliveryProtocol.FORGET -> {
           Request request = requests.get(in.varlong());
           if (request != null) {
             forget(request);
           }
         }
-        case Protocol.PACE -> {
-          quietMillis = Math.clamp(in.varint(), Protocol.QUIET_MILLIS, Protocol.HEARTBEAT_MILLIS);
+        case DeliveryProtocol.PACE -> {
+          quietMillis =
+              Math.clamp(
+                  in.varint(), DeliveryProtocol.QUIET_MILLIS, DeliveryProtocol.HEARTBEAT_MILLIS);
           credit.grant(in.varint());
         }
-        case Protocol.CREDIT -> {
+        case DeliveryProtocol.CREDIT -> {
           credit.repay();
           if (owed.size() + cold.size() > 0 || !dirty.isEmpty()) {
             server.wake();
@@ -160,7 +163,7 @@ final class GatewayLink {
     int stride = stride(nowMillis, share);
     dirty.entrySet().removeIf(each -> writeIfDue(each.getKey(), each.getValue(), stride));
     boolean news = !dirty.isEmpty() || (steps != sentSteps && !requests.isEmpty());
-    long due = sentMillis + (news ? quietMillis : Protocol.HEARTBEAT_MILLIS) / share;
+    long due = sentMillis + (news ? quietMillis : DeliveryProtocol.HEARTBEAT_MILLIS) / share;
     if (!unreported && frame.isEmpty() && version == copiesVersion && nowMillis < due) {
       return news ? sentMillis + quietMillis : Long.MAX_VALUE;
     }
@@ -184,7 +187,7 @@ final class GatewayLink {
   /** A gateway that asks for few frames gets its changes at every second cut. */
   private int stride(long nowMillis, int share) {
     boolean hasWaited = nowMillis - sentMillis >= quietMillis / share;
-    boolean mayWait = quietMillis > Protocol.QUIET_MILLIS && !hasWaited;
+    boolean mayWait = quietMillis > DeliveryProtocol.QUIET_MILLIS && !hasWaited;
     return Math.max(credit.stride(nowMillis), mayWait ? 2 : 1);
   }
 
@@ -211,7 +214,7 @@ final class GatewayLink {
     if (credit.isOverdrawn() || !settle(watch, frame.answer(watch, before, NOTHING_FETCHED))) {
       frame.hold(watch, before);
       watch.copy.drop(watch);
-      watch.flags |= Protocol.RESUMES;
+      watch.flags |= DeliveryProtocol.RESUMES;
       owe(watch);
     }
   }
@@ -283,7 +286,7 @@ final class GatewayLink {
       return false;
     }
     if (outcome == Outcome.SHORT) {
-      request.flags |= request.state == State.DIRTY ? Protocol.RESUMES : 0;
+      request.flags |= request.state == State.DIRTY ? DeliveryProtocol.RESUMES : 0;
       request.copy.awaitFill(request);
     } else if (outcome == Outcome.GONE || request.isRead) {
       forget(request);

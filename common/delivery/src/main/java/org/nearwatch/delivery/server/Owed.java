@@ -5,7 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
-import org.nearwatch.delivery.Protocol;
+import org.nearwatch.delivery.DeliveryProtocol;
 
 /** Requests that wait for an answer, in the order in which they get it. */
 final class Owed {
@@ -39,9 +39,9 @@ final class Owed {
   void add(Request request) {
     if (request.isRead) {
       reads.add(request);
-    } else if (request.has(Protocol.RESUMES)) {
+    } else if (request.has(DeliveryProtocol.RESUMES)) {
       resuming.add(request);
-    } else if (request.has(Protocol.ON_TRIAL)) {
+    } else if (request.has(DeliveryProtocol.ON_TRIAL)) {
       onTrial.add(request);
     } else {
       starting.add(request);

@@ -1,6 +1,6 @@
 package org.nearwatch.delivery.server;
 
-import org.nearwatch.delivery.Protocol;
+import org.nearwatch.delivery.DeliveryProtocol;
 
 /**
  * Decides which requests a matcher takes, and how many of them may wait for its disk, over all its
@@ -37,7 +37,8 @@ final class Places {
     if (!hasRoomFor(request)) {
       return false;
     }
-    request.isInherited = request.has(Protocol.RESUMES) && request.has(Protocol.STANDS_IN);
+    request.isInherited =
+        request.has(DeliveryProtocol.RESUMES) && request.has(DeliveryProtocol.STANDS_IN);
     count(request, 1);
     return true;
   }
@@ -68,7 +69,8 @@ final class Places {
     if (request.isRead) {
       return reads < limit / WATCHES_A_READ;
     }
-    boolean mayUseReserve = request.has(Protocol.RESUMES) || request.has(Protocol.STANDS_IN);
+    boolean mayUseReserve =
+        request.has(DeliveryProtocol.RESUMES) || request.has(DeliveryProtocol.STANDS_IN);
     return watches < 2L * limit && (mayUseReserve || watches - inherited < limit);
   }
 

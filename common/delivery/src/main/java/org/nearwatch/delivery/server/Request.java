@@ -2,7 +2,7 @@ package org.nearwatch.delivery.server;
 
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
-import org.nearwatch.delivery.Protocol;
+import org.nearwatch.delivery.DeliveryProtocol;
 import org.nearwatch.delivery.WarmedMap;
 
 /**
@@ -50,7 +50,7 @@ final class Request implements WarmedMap.Value {
   /** The gateway has the result as of this position. */
   long known;
 
-  /** Those of {@link Protocol#WATCH}. */
+  /** Those of {@link DeliveryProtocol#WATCH}. */
   int flags;
 
   /** The gateway has had a result's order in answer to it. */
@@ -95,15 +95,17 @@ final class Request implements WarmedMap.Value {
 
   /** The gateway needs the bodies of the matches that entered after this position. */
   long bodiesAfter(long lostAt) {
-    return has(Protocol.ALL_BODIES) || (has(Protocol.RESENDS) && lostAt > known) ? 0 : known;
+    return has(DeliveryProtocol.ALL_BODIES) || (has(DeliveryProtocol.RESENDS) && lostAt > known)
+        ? 0
+        : known;
   }
 
   /** Notes that a result was sent, which last changed at this position. */
   void sent(long changedAt) {
     known = changedAt;
     hasOrder = true;
-    if (!has(Protocol.KEEPS_NO_BODIES)) {
-      flags &= ~Protocol.ALL_BODIES;
+    if (!has(DeliveryProtocol.KEEPS_NO_BODIES)) {
+      flags &= ~DeliveryProtocol.ALL_BODIES;
     }
   }
 }

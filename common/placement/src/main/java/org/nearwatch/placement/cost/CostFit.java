@@ -16,8 +16,8 @@ public final class CostFit {
   /** The first fit forgot over 120 s, and forecast badly; see journal/placement-cost-model.md. */
   private static final double MEMORY_SECONDS = 30;
 
-  private final Regression matching = new Regression(Cause::engineSeconds);
-  private final Regression overhead = new Regression(Cause::otherSeconds);
+  private final Regression matching = new Regression(CostCause::engineSeconds);
+  private final Regression overhead = new Regression(CostCause::otherSeconds);
 
   /** Takes what a group did in some interval, and the engine's time for it. */
   public void addGroup(Work done, double engineSeconds) {
@@ -55,8 +55,8 @@ public final class CostFit {
     /** Each fit starts from the last answer, so a fixed number is enough and bounds its time. */
     private static final int SWEEPS = 50;
 
-    private final ToDoubleFunction<Cause> usualPrice;
-    private final List<Cause> causes;
+    private final ToDoubleFunction<CostCause> usualPrice;
+    private final List<CostCause> causes;
     private final double[][] products;
     private final double[] moments;
     private final double[] factors;
@@ -64,9 +64,9 @@ public final class CostFit {
     private double usualSum;
     private double measuredSum;
 
-    Regression(ToDoubleFunction<Cause> usualPrice) {
+    Regression(ToDoubleFunction<CostCause> usualPrice) {
       this.usualPrice = usualPrice;
-      causes = Cause.ALL.stream().filter(cause -> usualPrice.applyAsDouble(cause) > 0).toList();
+      causes = CostCause.ALL.stream().filter(cause -> usualPrice.applyAsDouble(cause) > 0).toList();
       products = new double[causes.size()][causes.size()];
       moments = new double[causes.size()];
       usual = new double[causes.size()];
@@ -74,7 +74,7 @@ public final class CostFit {
       Arrays.fill(factors, 1);
     }
 
-    double price(Cause cause) {
+    double price(CostCause cause) {
       int i = causes.indexOf(cause);
       return i < 0 ? 0 : factors[i] * usualPrice.applyAsDouble(cause);
     }

@@ -5,7 +5,7 @@ import java.util.function.ToDoubleFunction;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
-/** A price in seconds of processor time for each {@link Cause}. Immutable. */
+/** A price in seconds of processor time for each {@link CostCause}. Immutable. */
 public final class CostModel {
   /** The prices before any fit. They never change, so they also serve to add up counted work. */
   public static final CostModel USUAL = of(cause -> cause.engineSeconds() + cause.otherSeconds());
@@ -16,23 +16,23 @@ public final class CostModel {
     this.prices = prices;
   }
 
-  static CostModel of(ToDoubleFunction<Cause> price) {
+  static CostModel of(ToDoubleFunction<CostCause> price) {
     Work prices = new Work();
-    Cause.ALL.forEach(cause -> prices.set(cause, price.applyAsDouble(cause)));
+    CostCause.ALL.forEach(cause -> prices.set(cause, price.applyAsDouble(cause)));
     return new CostModel(prices);
   }
 
-  public double seconds(Cause cause) {
+  public double seconds(CostCause cause) {
     return prices.get(cause);
   }
 
   /** Seconds for counts, or cores for rates. */
   public double cost(Work work) {
-    return cost(work, Cause.ALL);
+    return cost(work, CostCause.ALL);
   }
 
   /** The part of the cost that is due to some causes. */
-  public double cost(Work work, List<Cause> causes) {
+  public double cost(Work work, List<CostCause> causes) {
     double sum = 0;
     for (int i = 0; i < causes.size(); i++) {
       sum += work.get(causes.get(i)) * prices.get(causes.get(i));

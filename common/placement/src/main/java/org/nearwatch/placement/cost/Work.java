@@ -4,20 +4,20 @@ import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
-/** A number for each {@link Cause}: a count, or a count a second. Mutable. */
+/** A number for each {@link CostCause}: a count, or a count a second. Mutable. */
 public final class Work {
-  private final double[] counts = new double[Cause.ALL.size()];
+  private final double[] counts = new double[CostCause.ALL.size()];
 
-  public double get(Cause cause) {
+  public double get(CostCause cause) {
     return counts[cause.ordinal()];
   }
 
-  public Work set(Cause cause, double count) {
+  public Work set(CostCause cause, double count) {
     counts[cause.ordinal()] = count;
     return this;
   }
 
-  public Work add(Cause cause, double count) {
+  public Work add(CostCause cause, double count) {
     counts[cause.ordinal()] += count;
     return this;
   }

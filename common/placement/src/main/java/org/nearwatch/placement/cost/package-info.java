@@ -1,7 +1,7 @@
 /**
  * What work costs. {@link org.nearwatch.placement.cost.Work} counts events by {@link
- * org.nearwatch.placement.cost.Cause}, a {@link org.nearwatch.placement.cost.CostModel} prices them
- * in processor time, and {@link org.nearwatch.placement.cost.CostFit} fits the prices to what
+ * org.nearwatch.placement.cost.CostCause}, a {@link org.nearwatch.placement.cost.CostModel} prices
+ * them in processor time, and {@link org.nearwatch.placement.cost.CostFit} fits the prices to what
  * matchers measure. A <em>load</em> is always in cores: seconds of processor time a second.
  */
 @NullMarked

@@ -2,7 +2,7 @@ package org.nearwatch.placement.meter;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.nearwatch.placement.cost.Cause;
+import org.nearwatch.placement.cost.CostCause;
 import org.nearwatch.placement.cost.CostModel;
 import org.nearwatch.placement.cost.Work;
 
@@ -62,10 +62,16 @@ final class Forecaster {
   private static final double USUAL_K = 10;
 
   /** The work that follows from the size of the circles. */
-  static final List<Cause> HITS =
-      List.of(Cause.CANDIDATE, Cause.INSERTION, Cause.DELIVERY, Cause.FILTER, Cause.SPARE);
+  static final List<CostCause> HITS =
+      List.of(
+          CostCause.CANDIDATE,
+          CostCause.INSERTION,
+          CostCause.DELIVERY,
+          CostCause.FILTER,
+          CostCause.SPARE);
 
-  private static final List<Cause> POSTS = List.of(Cause.PROBE, Cause.TERM, Cause.RECEIPT);
+  private static final List<CostCause> POSTS =
+      List.of(CostCause.PROBE, CostCause.TERM, CostCause.RECEIPT);
 
   /**
    * About a second of the feed.
@@ -116,7 +122,7 @@ final class Forecaster {
     Work rates = mean(seen);
     double cost = cost(rates);
     double noise = cost > 0 ? deviation(seen) / Math.sqrt(window) / cost : 0;
-    if (rates.get(Cause.INSERTION) > 0) {
+    if (rates.get(CostCause.INSERTION) > 0) {
       age(rates, seconds(seen), USUAL_K * (size + 1.0));
     }
     return new Forecast(rates, noise);
@@ -137,7 +143,7 @@ final class Forecaster {
     }
     double slotRate = last(window).stream().mapToDouble(Interval::homeSlots).sum() / span;
     future += slotRate * (changes(0, HORIZON_SECONDS) - 1);
-    double insertions = rates.get(Cause.INSERTION);
+    double insertions = rates.get(CostCause.INSERTION);
     double young = Math.min(1, past / insertions);
     // Fewer insertions than the law says mean rare words, which also lowers the future, or an
     // engine
@@ -151,11 +157,11 @@ final class Forecaster {
       double kept = seemingAge * changes(from, from + HORIZON_SECONDS) / HORIZON_SECONDS;
       oldFall = (1 - young) * (1 - Math.min(1, kept));
     }
-    double steady = Math.min(1, 2 * rates.get(Cause.REMOVAL) / insertions);
-    for (Cause cause : HITS) {
+    double steady = Math.min(1, 2 * rates.get(CostCause.REMOVAL) / insertions);
+    for (CostCause cause : HITS) {
       rates.set(cause, rates.get(cause) * Math.max(steady, 1 - youngFall - oldFall));
     }
-    for (Cause cause : POSTS) {
+    for (CostCause cause : POSTS) {
       rates.set(cause, rates.get(cause) * Math.max(steady, 1 - youngFall));
     }
   }

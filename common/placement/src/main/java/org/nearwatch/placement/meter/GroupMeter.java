@@ -5,7 +5,7 @@ import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.engine.Picks;
-import org.nearwatch.placement.cost.Cause;
+import org.nearwatch.placement.cost.CostCause;
 import org.nearwatch.placement.cost.Work;
 import org.nearwatch.placement.meter.Forecaster.Forecast;
 import org.nearwatch.placement.meter.LoadReport.Measured;
@@ -73,18 +73,18 @@ final class GroupMeter {
       countChange(batch.array(picks.change(i)), batch.offset(picks.change(i)));
     }
     int posts = picks.postCount();
-    done.add(Cause.STEP, 1).add(Cause.PROBE, posts).add(Cause.ARRIVAL, count - posts);
-    done.add(Cause.TERM, Math.max(0, picks.termCount() - posts)).add(Cause.RECEIPT, count);
+    done.add(CostCause.STEP, 1).add(CostCause.PROBE, posts).add(CostCause.ARRIVAL, count - posts);
+    done.add(CostCause.TERM, Math.max(0, picks.termCount() - posts)).add(CostCause.RECEIPT, count);
   }
 
   /** The engine's totals. To take a post out of a list costs about what it does to put one in. */
   private Work counted() {
     return new Work()
-        .set(Cause.CANDIDATE, (double) engine.candidates())
-        .set(Cause.INSERTION, (double) (engine.insertions() + engine.removals()))
-        .set(Cause.FILTER, (double) engine.filterTests())
-        .set(Cause.GATE, (double) engine.gated())
-        .set(Cause.REMOVAL, (double) engine.removals());
+        .set(CostCause.CANDIDATE, (double) engine.candidates())
+        .set(CostCause.INSERTION, (double) (engine.insertions() + engine.removals()))
+        .set(CostCause.FILTER, (double) engine.filterTests())
+        .set(CostCause.GATE, (double) engine.gated())
+        .set(CostCause.REMOVAL, (double) engine.removals());
   }
 
   void charge(long nanos) {
@@ -115,21 +115,21 @@ final class GroupMeter {
     if (live
         && feedToMillis <= feedFromMillis
         && feedFromMillis != 0
-        && done.get(Cause.STEP) == 0) {
+        && done.get(CostCause.STEP) == 0) {
       feedToMillis = feedFromMillis + nowMillis - startedAtMillis;
     }
     double seconds =
         feedFromMillis == 0 && live
             ? wallSeconds
             : Math.max(0, feedToMillis - feedFromMillis) / 1e3;
-    double insertions = done.add(counted(), 1).add(countedBefore, -1).get(Cause.INSERTION);
-    done.set(Cause.SPARE, engine.hasSpares() ? insertions : 0);
-    done.set(Cause.DELIVERY, insertions * Math.min(1, watchers / (engine.size() + 1e-9)));
+    double insertions = done.add(counted(), 1).add(countedBefore, -1).get(CostCause.INSERTION);
+    done.set(CostCause.SPARE, engine.hasSpares() ? insertions : 0);
+    done.set(CostCause.DELIVERY, insertions * Math.min(1, watchers / (engine.size() + 1e-9)));
     if (seconds <= LONGEST_INTERVAL_SECONDS) {
       learn(seconds);
     }
     crowdingFor = surgeArrivals >= CROWD ? CROWDING_INTERVALS : Math.max(0, crowdingFor - 1);
-    done.set(Cause.SUBSCRIPTION, engine.size() * wallSeconds).set(Cause.COPY, wallSeconds);
+    done.set(CostCause.SUBSCRIPTION, engine.size() * wallSeconds).set(CostCause.COPY, wallSeconds);
     Measured measured = new Measured(done, cpuNanos / 1e9);
     done = new Work();
     cpuNanos = 0;
@@ -147,21 +147,25 @@ final class GroupMeter {
     carried =
         new Forecaster.Interval(
             carried.seconds() + seconds,
-            carried.done().add(done, 1).add(Cause.ARRIVAL, -surgeChanges),
+            carried.done().add(done, 1).add(CostCause.ARRIVAL, -surgeChanges),
             carried.homeSlots() + homeSlots,
             carried.surgeSlots() + surgeSlots);
     if (carried.seconds() >= SHORTEST_INTERVAL_SECONDS) {
       forecaster.add(carried);
       forecast = forecaster.forecast(engine.size());
       observedSeconds += carried.seconds();
-      sample.expect(carried.done().get(Cause.PROBE) / carried.seconds());
+      sample.expect(carried.done().get(CostCause.PROBE) / carried.seconds());
       carried = new Forecaster.Interval(0, new Work(), 0, 0);
     }
   }
 
   /** The work a second that is expected, the cost of standing included. */
   Work expected() {
-    return forecast.rates().times(1).set(Cause.SUBSCRIPTION, engine.size()).set(Cause.COPY, 1);
+    return forecast
+        .rates()
+        .times(1)
+        .set(CostCause.SUBSCRIPTION, engine.size())
+        .set(CostCause.COPY, 1);
   }
 
   CopyReport report(CopyStates copies) {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.engine.Picks;
-import org.nearwatch.placement.cost.Cause;
+import org.nearwatch.placement.cost.CostCause;
 import org.nearwatch.placement.cost.CostModel;
 import org.nearwatch.placement.cost.Work;
 import org.nearwatch.placement.meter.LoadReport.Measured;
@@ -108,7 +108,7 @@ public final class MatcherMeter {
     double seconds = (nowMillis - startedAtMillis) / 1e3;
     startedAtMillis = nowMillis;
     List<Measured> matching = new ArrayList<>();
-    Work done = new Work().set(Cause.MATCHER, seconds);
+    Work done = new Work().set(CostCause.MATCHER, seconds);
     double otherSeconds = cpuSeconds;
     for (GroupMeter meter : meters.values()) {
       Measured measured =
@@ -119,10 +119,10 @@ public final class MatcherMeter {
         matching.add(measured);
       }
     }
-    meanHanded += SHARING_SMOOTHING * (done.get(Cause.RECEIPT) - meanHanded);
+    meanHanded += SHARING_SMOOTHING * (done.get(CostCause.RECEIPT) - meanHanded);
     meanReceived += SHARING_SMOOTHING * (received - meanReceived);
     measuredLoad += SMOOTHING * (cpuSeconds / Math.max(seconds, 1e-3) - measuredLoad);
-    total.add(done.set(Cause.RECEIPT, (double) received), 1);
+    total.add(done.set(CostCause.RECEIPT, (double) received), 1);
     ofLate.add(new Measured(done, cpuSeconds));
     if (ofLate.size() > SPEED_INTERVALS) {
       ofLate.removeFirst();
@@ -192,9 +192,9 @@ public final class MatcherMeter {
 
   /** The work a second that is expected of the whole matcher over the planning horizon. */
   public Work expectedWork() {
-    Work sum = new Work().set(Cause.MATCHER, 1);
+    Work sum = new Work().set(CostCause.MATCHER, 1);
     meters.values().forEach(meter -> sum.add(meter.expected(), 1));
-    return sum.set(Cause.RECEIPT, sum.get(Cause.RECEIPT) * sharing());
+    return sum.set(CostCause.RECEIPT, sum.get(CostCause.RECEIPT) * sharing());
   }
 
   /** The same in cores: at the fitted prices, corrected for this matcher's own speed. */

@@ -15,7 +15,7 @@ import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.plan.Branch;
 import org.nearwatch.core.plan.Split;
 import org.nearwatch.core.record.SubscriptionKey;
-import org.nearwatch.placement.cost.Cause;
+import org.nearwatch.placement.cost.CostCause;
 import org.nearwatch.placement.cost.CostModel;
 import org.nearwatch.placement.cost.Work;
 import org.nearwatch.placement.meter.GroupSample.Passed;
@@ -79,9 +79,9 @@ final class SplitPricer {
     int count = sample.subscriptions.size();
     int[] members = IntStream.range(0, count).toArray();
     Passed passed = sample.letThrough(members, IntStream.range(0, sample.posts.size()).toArray());
-    double postRate = expected.get(Cause.PROBE) / Math.max(1, sample.posts.size());
-    loadOfAPost = postRate * (model.seconds(Cause.PROBE) + model.seconds(Cause.RECEIPT));
-    loadOfATerm = postRate * model.seconds(Cause.TERM);
+    double postRate = expected.get(CostCause.PROBE) / Math.max(1, sample.posts.size());
+    loadOfAPost = postRate * (model.seconds(CostCause.PROBE) + model.seconds(CostCause.RECEIPT));
+    loadOfATerm = postRate * model.seconds(CostCause.TERM);
     double[] hits = sample.subscriptions.stream().mapToDouble(s -> hitRate(s, postRate)).toArray();
     double allHits = Arrays.stream(hits).sum();
     double total = model.cost(expected);
@@ -89,7 +89,7 @@ final class SplitPricer {
         allHits == 0
             ? 0
             : model.cost(expected, Forecaster.HITS)
-                + model.cost(expected, List.of(Cause.GATE, Cause.REMOVAL));
+                + model.cost(expected, List.of(CostCause.GATE, CostCause.REMOVAL));
     // Posts that no sampled circle wants were sent for newcomers, who come wherever the others are.
     double evenLoad = Math.max(0, total - hitLoad - load(passed));
     double[] claims = sample.claims(loadOfAPost, loadOfATerm);

@@ -11,7 +11,7 @@ class CostFitTest {
   private final CostFit fit = new CostFit();
 
   private static Work work(double probes, double insertions) {
-    return new Work().set(Cause.PROBE, probes).set(Cause.INSERTION, insertions);
+    return new Work().set(CostCause.PROBE, probes).set(CostCause.INSERTION, insertions);
   }
 
   private CostModel feed(int seconds, double probeNanos, double insertionNanos) {
@@ -35,16 +35,18 @@ class CostFitTest {
 
   @Test
   void findsPricesUnderNoiseAndFollowsThemWhenTheyChange() {
-    assertThat(feed(30, 2000, 100).seconds(Cause.PROBE)).isCloseTo(2000e-9, withinPercentage(10));
-    assertThat(feed(200, 500, 100).seconds(Cause.PROBE)).isCloseTo(500e-9, withinPercentage(10));
+    assertThat(feed(30, 2000, 100).seconds(CostCause.PROBE))
+        .isCloseTo(2000e-9, withinPercentage(10));
+    assertThat(feed(200, 500, 100).seconds(CostCause.PROBE))
+        .isCloseTo(500e-9, withinPercentage(10));
   }
 
   @Test
   void aLongPauseHardlyMovesThePrices() {
-    double before = feed(30, 1000, 100).seconds(Cause.PROBE);
+    double before = feed(30, 1000, 100).seconds(CostCause.PROBE);
 
     fit.addGroup(work(100, 0), 20);
 
-    assertThat(fit.refit(0).seconds(Cause.PROBE)).isCloseTo(before, withinPercentage(1));
+    assertThat(fit.refit(0).seconds(CostCause.PROBE)).isCloseTo(before, withinPercentage(1));
   }
 }

@@ -18,7 +18,7 @@ import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.engine.Picks;
-import org.nearwatch.placement.cost.Cause;
+import org.nearwatch.placement.cost.CostCause;
 
 /** One real engine under a meter. */
 class MatcherMeterTest implements CopyStates {
@@ -118,9 +118,10 @@ class MatcherMeterTest implements CopyStates {
   void aShiftOfLevelIsSeenInThreeSecondsAndASpikeHardlyAtAll() {
     seconds(30, 100, 1);
 
-    assertThat(seconds(1, 1000, 1).forecast().get(Cause.PROBE)).isLessThan(140);
-    assertThat(seconds(30, 100, 1).forecast().get(Cause.PROBE)).isCloseTo(100, withinPercentage(1));
-    assertThat(seconds(3, 1000, 1).forecast().get(Cause.PROBE))
+    assertThat(seconds(1, 1000, 1).forecast().get(CostCause.PROBE)).isLessThan(140);
+    assertThat(seconds(30, 100, 1).forecast().get(CostCause.PROBE))
+        .isCloseTo(100, withinPercentage(1));
+    assertThat(seconds(3, 1000, 1).forecast().get(CostCause.PROBE))
         .isCloseTo(1000, withinPercentage(1));
   }
 
@@ -134,7 +135,7 @@ class MatcherMeterTest implements CopyStates {
       report = second(100);
     }
 
-    assertThat(report.forecast().get(Cause.PROBE)).isCloseTo(1000, withinPercentage(1));
+    assertThat(report.forecast().get(CostCause.PROBE)).isCloseTo(1000, withinPercentage(1));
   }
 
   @Test
@@ -146,8 +147,8 @@ class MatcherMeterTest implements CopyStates {
       report = second(1000);
     }
 
-    assertThat(report.forecast().get(Cause.PROBE)).isCloseTo(100, withinPercentage(1));
-    assertThat(report.forecast().get(Cause.TERM)).isCloseTo(100 * 99, withinPercentage(1));
+    assertThat(report.forecast().get(CostCause.PROBE)).isCloseTo(100, withinPercentage(1));
+    assertThat(report.forecast().get(CostCause.TERM)).isCloseTo(100 * 99, withinPercentage(1));
   }
 
   @Test
@@ -182,7 +183,7 @@ class MatcherMeterTest implements CopyStates {
       subscribe(500, 1000, 1, 1);
       assertThat(seconds(1, 500, 1).crowding()).isTrue();
     }
-    double forecast = seconds(2, 500, 1).forecast().get(Cause.INSERTION);
+    double forecast = seconds(2, 500, 1).forecast().get(CostCause.INSERTION);
     long before = engine.insertions();
 
     assertThat(seconds(20, 500, 1).crowding()).isFalse();

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.delivery.EventSink;
-import org.nearwatch.delivery.Post;
+import org.nearwatch.delivery.SharedPost;
 import org.nearwatch.delivery.client.WatchStream;
 import org.nearwatch.gateway.Problem;
 import org.nearwatch.gateway.access.Caller;
@@ -107,7 +107,7 @@ final class EventStream implements EventSink {
   }
 
   @Override
-  public void result(int index, long position, long[] order, List<Post> matches) {
+  public void result(int index, long position, long[] order, List<SharedPost> matches) {
     if (shared.unsentBytes().isOverdrawn() && bodyBytes(matches) > HOPELESS_BYTES) {
       outlet.cutOff();
       return;
@@ -246,7 +246,7 @@ final class EventStream implements EventSink {
     return Objects.requireNonNull(events);
   }
 
-  private static int bodyBytes(List<Post> posts) {
+  private static int bodyBytes(List<SharedPost> posts) {
     return posts.stream().mapToInt(post -> post.record().length).sum();
   }
 

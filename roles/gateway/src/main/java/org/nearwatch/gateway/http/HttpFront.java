@@ -150,7 +150,7 @@ public final class HttpFront implements AutoCloseable {
             streamThreads(node, envs),
             new Budget(capacity.connections()),
             requestBytes,
-            new Holdings(requestBytes),
+            new CallerHoldings(requestBytes),
             new Budget(capacity.unsentBytes()));
     shared.streamThreads().forEach(this::reviewOutlets);
     headBytes = new Budget(capacity.headBytes());
@@ -162,12 +162,12 @@ public final class HttpFront implements AutoCloseable {
     worker.execute(() -> Words.of("é 自転車 จักรยาน"));
     if (warmth == Warmth.BY_NEED) {
       ParserWarmUp.run(ParserWarmUp.FEW_BATCHES);
-      rehearse(Rehearsal.FEW_CONNECTIONS);
+      rehearse(HttpRehearsal.FEW_CONNECTIONS);
     }
     if (warmth == Warmth.FULL
         || (warmth == Warmth.BY_NEED && node.keeping().store() != Keeping.Store.UNDECIDED)) {
       ParserWarmUp.run(ParserWarmUp.BATCHES);
-      rehearse(Rehearsal.CONNECTIONS);
+      rehearse(HttpRehearsal.CONNECTIONS);
     }
     listener = listen(address);
     worker.scheduleWithFixedDelay(this::reloadTokens, 1, 1, SECONDS);
@@ -226,12 +226,12 @@ public final class HttpFront implements AutoCloseable {
     loop.scheduleWithFixedDelay(review, Outlet.REVIEW_MILLIS, Outlet.REVIEW_MILLIS, MILLISECONDS);
   }
 
-  /** Serves a {@link Rehearsal} on a loopback port of its own, by the same rules as the API. */
+  /** Serves a {@link HttpRehearsal} on a loopback port of its own, by the same rules as the API. */
   int rehearse(int count) throws IOException {
     SslContext client =
         tls == null ? null : ApiTls.trustingClient(SslContext.defaultClientProvider());
     Channel stage = listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-    int answered = Rehearsal.run(loops, stage.localAddress(), client, count);
+    int answered = HttpRehearsal.run(loops, stage.localAddress(), client, count);
     stage.close().awaitUninterruptibly();
     return answered;
   }

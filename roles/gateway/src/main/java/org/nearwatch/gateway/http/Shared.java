@@ -21,7 +21,7 @@ record Shared(
     Map<EventExecutor, StreamThread> streamThreads,
     Budget connections,
     Budget requestBytes,
-    Holdings holdings,
+    CallerHoldings holdings,
     Budget unsentBytes) {
   StreamThread threadOf(Channel channel) {
     return Objects.requireNonNull(streamThreads.get(channel.eventLoop()));

@@ -2,7 +2,7 @@ package org.nearwatch.gateway.json;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.nearwatch.delivery.Post;
+import org.nearwatch.delivery.SharedPost;
 
 /**
  * Writes a run of results at one position as a single {@code results} event. A result is given by
@@ -41,7 +41,13 @@ final class CompactRun {
   }
 
   /** Adds a result, as seen from {@code pins[3 * index]}. The added posts are in its order. */
-  void add(JsonOut out, Results results, int index, long[] order, List<Post> added, double[] pins) {
+  void add(
+      JsonOut out,
+      Results results,
+      int index,
+      long[] order,
+      List<SharedPost> added,
+      double[] pins) {
     if (!empty) {
       out.raw(',');
     }
@@ -49,7 +55,7 @@ final class CompactRun {
     out.count('[', index).count(',', order.length);
     int rank = 0;
     for (int i = 0; i < added.size(); i++) {
-      Post post = added.get(i);
+      SharedPost post = added.get(i);
       while (order[rank] != post.position()) {
         rank++;
       }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.delivery.EventSink;
-import org.nearwatch.delivery.Post;
+import org.nearwatch.delivery.SharedPost;
 import org.nearwatch.gateway.Seal;
 
 /**
@@ -67,7 +67,12 @@ public final class Events {
   }
 
   public void result(
-      JsonOut out, Results results, int index, long position, long[] order, List<Post> matches) {
+      JsonOut out,
+      Results results,
+      int index,
+      long position,
+      long[] order,
+      List<SharedPost> matches) {
     if (compact) {
       runAt(out, position).add(out, results, index, order, matches, pins);
       return;

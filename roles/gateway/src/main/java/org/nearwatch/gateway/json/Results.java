@@ -4,10 +4,10 @@ import java.util.List;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
-import org.nearwatch.delivery.Post;
 import org.nearwatch.delivery.ReadOutcome;
+import org.nearwatch.delivery.SharedPost;
 
-/** Renders results. It keeps its work in each {@link Post}, so it runs on the posts' loop. */
+/** Renders results. It keeps its work in each {@link SharedPost}, so it runs on the posts' loop. */
 public final class Results {
   private final JsonOut scratch = new JsonOut();
   private final double[] vector = new double[3];
@@ -25,7 +25,7 @@ public final class Results {
   }
 
   /** An array of matches, as seen from the unit vector at {@code pins[at]}. */
-  void matches(JsonOut out, List<Post> posts, double[] pins, int at, boolean inStream) {
+  void matches(JsonOut out, List<SharedPost> posts, double[] pins, int at, boolean inStream) {
     out.raw('[');
     for (int i = 0; i < posts.size(); i++) {
       if (i > 0) {
@@ -38,17 +38,17 @@ public final class Results {
   }
 
   /** One such match, without its closing brace. */
-  void openMatch(JsonOut out, Post match, double[] pins, int at, boolean inStream) {
+  void openMatch(JsonOut out, SharedPost match, double[] pins, int at, boolean inStream) {
     Rendering post = rendering(match);
     out.raw(inStream ? post.streamed : post.json).raw(",\"distance_m\":");
     out.tenths(post.metersTo(pins, at));
   }
 
-  Rendering rendering(Post post) {
+  Rendering rendering(SharedPost post) {
     return post.rendering() instanceof Rendering kept ? kept : render(post);
   }
 
-  private Rendering render(Post post) {
+  private Rendering render(SharedPost post) {
     byte[] record = post.record();
     scratch.clear().raw('{');
     RecordJson.post(scratch, post.position(), record, 0, record.length);

@@ -38,9 +38,9 @@ public final class WriteParser {
   private final Words words;
   private final Words keywordWords;
   private final Spellings spellings = new Spellings();
-  private final Keywords sought = new Keywords("keywords");
+  private final KeywordList sought = new KeywordList("keywords");
   private final PostFields postFields = new PostFields();
-  private final Filters filters = new Filters();
+  private final FilterFields filters = new FilterFields();
   private final JsonOut escapedName = new JsonOut();
   private final JsonOut text = new JsonOut();
   private final JsonOut keywords = new JsonOut();

@@ -51,7 +51,7 @@ final class Allowance {
   /** Below this, a cluster has no use for refusals. */
   private static final double IDLE = 1.0 / 3;
 
-  private final Ledger ledger;
+  private final ShareLedger ledger;
   private final Billing billing;
   private long writerElsewhere = NodeStatus.NO_WRITER;
   private double budget;
@@ -64,7 +64,7 @@ final class Allowance {
 
   private boolean overrun;
 
-  Allowance(Ledger ledger) {
+  Allowance(ShareLedger ledger) {
     this.ledger = ledger;
     billing = new Billing(ledger);
   }

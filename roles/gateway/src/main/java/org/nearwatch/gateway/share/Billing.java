@@ -26,13 +26,13 @@ final class Billing {
 
   private record Worker(NodeStatus status, boolean speaks, double busy) {}
 
-  private final Ledger ledger;
+  private final ShareLedger ledger;
   private Map<String, Long> lastRead = Map.of();
   private double spare = 1;
   private double busiestNode;
   private double busiestRole;
 
-  Billing(Ledger ledger) {
+  Billing(ShareLedger ledger) {
     this.ledger = ledger;
   }
 

@@ -78,7 +78,7 @@ public final class FairShare {
   private final Loop loop;
   private final LongPredicate isMatched;
   private final LongPredicate mayBeAbandoned;
-  private final Ledger ledger;
+  private final ShareLedger ledger;
   private final Allowance allowance;
 
   /** Bounded by the server's room for requests. */
@@ -98,7 +98,7 @@ public final class FairShare {
     this.loop = loop;
     this.isMatched = isMatched;
     this.mayBeAbandoned = mayBeAbandoned;
-    ledger = new Ledger(loop.nowMillis());
+    ledger = new ShareLedger(loop.nowMillis());
     allowance = new Allowance(ledger);
     reviewedAtMillis = loop.nowMillis() - REVIEW_MILLIS;
   }
@@ -247,13 +247,13 @@ public final class FairShare {
       bytes += writes.get(to).subject().length;
       estimate += Estimate.millis(writes.get(to++));
     }
-    Ledger.Piece piece = ledger.send(request.account(), estimate, bytes, loop.nowMillis());
+    ShareLedger.Piece piece = ledger.send(request.account(), estimate, bytes, loop.nowMillis());
     request
         .log()
         .append(writes.subList(from, to), outcomes -> onAnswered(request, piece, outcomes));
   }
 
-  private void onAnswered(Request request, Ledger.Piece piece, List<Outcome> outcomes) {
+  private void onAnswered(Request request, ShareLedger.Piece piece, List<Outcome> outcomes) {
     long first = 0;
     long last = 0;
     for (Outcome outcome : outcomes) {

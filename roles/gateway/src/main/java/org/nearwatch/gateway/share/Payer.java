@@ -8,7 +8,7 @@ package org.nearwatch.gateway.share;
  */
 public record Payer(long id, long presentMillis) {
   public static Payer ofToken(String digest) {
-    return new Payer(1 + Integer.toUnsignedLong(digest.hashCode()), Ledger.FORGET_MILLIS);
+    return new Payer(1 + Integer.toUnsignedLong(digest.hashCode()), ShareLedger.FORGET_MILLIS);
   }
 
   /** One program may use one connection after another, so this is soon gone. */

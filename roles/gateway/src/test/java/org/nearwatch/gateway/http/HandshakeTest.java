@@ -87,9 +87,10 @@ class HandshakeTest {
     try (var fresh = new TestCluster(keys, TestCluster.ROOMY);
         var client = new Client(fresh, trust())) {
       // A slow machine may run out of time before it has made them all.
-      assertThat(fresh.front.rehearse(Rehearsal.CONNECTIONS))
+      assertThat(fresh.front.rehearse(HttpRehearsal.CONNECTIONS))
           .isBetween(
-              Rehearsal.CALLS_A_CONNECTION, Rehearsal.CONNECTIONS * Rehearsal.CALLS_A_CONNECTION);
+              HttpRehearsal.CALLS_A_CONNECTION,
+              HttpRehearsal.CONNECTIONS * HttpRehearsal.CALLS_A_CONNECTION);
       client.get("/healthz").expect(200);
       assertThat(client.get("/metrics", OPERATOR).expect(200).body())
           .contains("nearwatch_gateway_answers_total{status=\"200\"} 1.0\n");

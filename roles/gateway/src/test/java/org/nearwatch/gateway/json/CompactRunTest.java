@@ -12,7 +12,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.delivery.EventSink;
-import org.nearwatch.delivery.Post;
+import org.nearwatch.delivery.SharedPost;
 import org.nearwatch.gateway.Seal;
 
 class CompactRunTest {
@@ -25,7 +25,7 @@ class CompactRunTest {
 
   @Test
   void aPostThatEntersTwoResultsIsSentOnceWithADistanceForEach() throws IOException {
-    Post near = post(7, "near");
+    SharedPost near = post(7, "near");
     events.result(out, results, 0, 9, new long[] {3, 7, 4, 8}, List.of(near, post(8, "far")));
     events.result(out, results, 1, 9, new long[] {7}, List.of(near));
     events.flush(out);
@@ -38,8 +38,8 @@ class CompactRunTest {
 
   @Test
   void eachEventStandsAloneAndHasOnePosition() throws IOException {
-    Post first = post(6, "first");
-    Post second = post(7, "second");
+    SharedPost first = post(6, "first");
+    SharedPost second = post(7, "second");
     events.result(out, results, 0, 8, new long[] {6, 7}, List.of(first, second));
     events.result(out, results, 1, 9, new long[] {7, 6}, List.of(second, first));
     events.end(out, 0, 9, EventSink.Ending.UNSUBSCRIBED);
@@ -72,8 +72,9 @@ class CompactRunTest {
     return seal.idOf(Records.key(record(Op.SUBSCRIBE, json), 0, 1 + lat));
   }
 
-  private Post post(long position, String text) {
-    return new Post(position, record(Op.POST, "{\"lat\":0,\"lon\":0,\"text\":\"" + text + "\"}"));
+  private SharedPost post(long position, String text) {
+    return new SharedPost(
+        position, record(Op.POST, "{\"lat\":0,\"lon\":0,\"text\":\"" + text + "\"}"));
   }
 
   private byte[] record(Op op, String json) {

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import org.nearwatch.matcher.disk.Checkpoint;
+import org.nearwatch.matcher.disk.GroupCheckpoint;
 import org.nearwatch.matcher.disk.Storage;
 
 /**
@@ -19,10 +19,10 @@ public final class Copies {
 
   public Copies(Storage storage) {
     this.storage = storage;
-    List<Checkpoint> earlier = new ArrayList<>();
-    for (Checkpoint checkpoint :
+    List<GroupCheckpoint> earlier = new ArrayList<>();
+    for (GroupCheckpoint checkpoint :
         storage.checkpoints().stream()
-            .sorted(Comparator.comparingLong(Checkpoint::position))
+            .sorted(Comparator.comparingLong(GroupCheckpoint::position))
             .toList()) {
       Copy replaced = byGroup.put(checkpoint.group(), Copy.stored(checkpoint));
       earlier.addAll(replaced == null ? List.of() : replaced.basis);
@@ -31,7 +31,7 @@ public final class Copies {
   }
 
   /** Keeps a checkpoint and its bodies under a number that is no group's. */
-  public void keepApart(Checkpoint checkpoint) {
+  public void keepApart(GroupCheckpoint checkpoint) {
     int number = Math.min(0, byGroup.isEmpty() ? 0 : byGroup.firstKey()) - 1;
     byGroup.put(number, Copy.keeping(number, checkpoint));
   }
@@ -78,7 +78,7 @@ public final class Copies {
   }
 
   /** Puts a checkpoint whose head has been read at last in the place of its stand-in. */
-  public void identify(Copy unknown, Checkpoint found) {
+  public void identify(Copy unknown, GroupCheckpoint found) {
     byGroup.remove(unknown.group);
     storage.identify(found);
     put(Copy.stored(found));
@@ -93,7 +93,7 @@ public final class Copies {
             .map(Copy::stored)
             .toList();
     // All go in before any checkpoint is released, since they may share one with a broken copy.
-    List<Checkpoint> released = new ArrayList<>(copy.basis);
+    List<GroupCheckpoint> released = new ArrayList<>(copy.basis);
     for (Copy each : stored) {
       Copy broken = byGroup.put(each.group, each);
       released.addAll(broken == null ? List.of() : broken.basis);
@@ -106,13 +106,13 @@ public final class Copies {
    * Makes a new checkpoint the basis of its copy, or deletes it if the copy has gone. That of a
    * half is of one parent, and so is no basis for a copy that has become whole meanwhile.
    */
-  public void rebase(Copy copy, Checkpoint checkpoint, long storedBytes) {
+  public void rebase(Copy copy, GroupCheckpoint checkpoint, long storedBytes) {
     boolean own = checkpoint.group() == copy.group;
     if (!own && !copy.isHalf()) {
       release(List.of(checkpoint));
       return;
     }
-    List<Checkpoint> old = copy.basis;
+    List<GroupCheckpoint> old = copy.basis;
     copy.basis = List.of(checkpoint);
     copy.hasOwnCheckpoint = own;
     copy.narrowed.clear();
@@ -133,7 +133,7 @@ public final class Copies {
   }
 
   /** The checkpoints, with the bodies that are needed of each. One file may come several times. */
-  public List<Checkpoint> needs() {
+  public List<GroupCheckpoint> needs() {
     return byGroup.values().stream()
         .flatMap(
             copy -> copy.basis.stream().map(each -> copy.narrowed.getOrDefault(each.file(), each)))
@@ -145,9 +145,9 @@ public final class Copies {
     return byGroup.values().stream().filter(Copy::isAheadOfBasis).toList();
   }
 
-  private void release(List<Checkpoint> checkpoints) {
+  private void release(List<GroupCheckpoint> checkpoints) {
 
-    for (Checkpoint checkpoint : checkpoints) {
+    for (GroupCheckpoint checkpoint : checkpoints) {
       if (byGroup.values().stream().noneMatch(copy -> copy.basis.contains(checkpoint))) {
         storage.delete(checkpoint);
       }

@@ -8,10 +8,10 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.engine.Engine;
-import org.nearwatch.matcher.disk.Checkpoint;
+import org.nearwatch.matcher.disk.CopySnapshot;
 import org.nearwatch.matcher.disk.FeedMark;
+import org.nearwatch.matcher.disk.GroupCheckpoint;
 import org.nearwatch.matcher.disk.PositionList;
-import org.nearwatch.matcher.disk.Snapshot;
 
 /** What this matcher has of one group, which the plan may or may not still give to it. */
 public final class Copy {
@@ -88,13 +88,13 @@ public final class Copy {
    * The checkpoints from which a restart would rebuild it: its own, or else its ancestors'. There
    * are none while it, or its ancestors, were made from the feed alone.
    */
-  public List<Checkpoint> basis;
+  public List<GroupCheckpoint> basis;
 
   /**
    * By file, those of them that a full disk could not replace, less the bodies that the copy has
    * dropped since. A replay drops those again before it is served, and reads none.
    */
-  final Map<String, Checkpoint> narrowed = new HashMap<>();
+  final Map<String, GroupCheckpoint> narrowed = new HashMap<>();
 
   /** The position from which such a restart would replay. */
   public long durablePosition;
@@ -131,7 +131,7 @@ public final class Copy {
   /** A snapshot of it would not fit in the heap. */
   public boolean tooLargeToSave;
 
-  private Copy(int group, State state, long position, List<Checkpoint> basis, long durable) {
+  private Copy(int group, State state, long position, List<GroupCheckpoint> basis, long durable) {
     this.group = group;
     this.state = state;
     this.position = position;
@@ -139,7 +139,7 @@ public final class Copy {
     this.durablePosition = durable;
   }
 
-  public static Copy stored(Checkpoint checkpoint) {
+  public static Copy stored(GroupCheckpoint checkpoint) {
     long position = checkpoint.position();
     Copy copy = new Copy(checkpoint.group(), State.STORED, position, List.of(checkpoint), position);
     if (checkpoint.isUnknown()) {
@@ -158,12 +158,12 @@ public final class Copy {
    * that it replaces, until it has a checkpoint itself.
    */
   public static Copy newborn(int group, long position, long origin, @Nullable Copy replaced) {
-    List<Checkpoint> kept = replaced == null ? List.of() : replaced.basis;
+    List<GroupCheckpoint> kept = replaced == null ? List.of() : replaced.basis;
     return new Copy(group, State.FORMING, position, kept, origin);
   }
 
   /** It only keeps a checkpoint, until all that might need it is safe: see {@link Forebears}. */
-  static Copy keeping(int number, Checkpoint checkpoint) {
+  static Copy keeping(int number, GroupCheckpoint checkpoint) {
     return new Copy(number, State.BROKEN, 0, List.of(checkpoint), 0);
   }
 
@@ -179,7 +179,7 @@ public final class Copy {
     return heir;
   }
 
-  public void narrowBasis(Snapshot snapshot) {
+  public void narrowBasis(CopySnapshot snapshot) {
     PositionList named = PositionList.of(snapshot.bodies());
     basis.forEach(each -> narrowed.put(each.file(), each.narrowedTo(named)));
   }
@@ -246,13 +246,13 @@ public final class Copy {
   }
 
   /** Holds the loop for one pass over the subscriptions. The snapshot lives in {@code out}. */
-  public Snapshot snapshot(WireWriter out) {
+  public CopySnapshot snapshot(WireWriter out) {
     long[] bodies = engine().write(out.clear());
     // A merge is a tick of its own, so a half is its parent as of the position before. Whoever
     // follows the feed from there meets the merge, and the parent cannot outlive it.
     return isHalf()
-        ? new Snapshot(firstParent, position - 1, 0, lastStep, out.array(), out.size(), bodies)
-        : new Snapshot(
+        ? new CopySnapshot(firstParent, position - 1, 0, lastStep, out.array(), out.size(), bodies)
+        : new CopySnapshot(
             group, position, isExact() ? 0 : exactAt, lastStep, out.array(), out.size(), bodies);
   }
 }

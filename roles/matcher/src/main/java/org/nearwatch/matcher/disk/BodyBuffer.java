@@ -12,7 +12,7 @@ import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.WireWriter;
 
 /**
- * Bodies in memory, laid out as in a {@link Segment}. Once its writer has stopped adding, any
+ * Bodies in memory, laid out as in a {@link BodySegment}. Once its writer has stopped adding, any
  * thread may read.
  *
  * <p>They may come in any order, but unless a copy is replaying they rise. Then nothing is hashed

@@ -6,7 +6,7 @@ import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
 /**
- * Where each body of a {@link Segment} lies. It is immutable.
+ * Where each body of a {@link BodySegment} lies. It is immutable.
  *
  * <p>A full matcher has tens of millions of bodies, so each takes only two varints: its gap from
  * the last position, and its size. A search starts from the nearest of the milestones.

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * The records that results name, by feed position, for all of a matcher's copies. Confined to the
  * loop.
  *
- * <p>New bodies gather in memory, and become a {@link Segment} when there are enough or when a
+ * <p>New bodies gather in memory, and become a {@link BodySegment} when there are enough or when a
  * checkpoint needs them. Until then the feed is their durable form. A copy that is behind does not
  * store again what is here. A fetched one brings its own, and {@link Compactor} removes the
  * repeats.
@@ -72,7 +72,7 @@ public final class BodyStore {
   private final List<BodyBuffer> buffers = new ArrayList<>();
 
   /** Newest first. The list is replaced and never changed, so other threads may hold it. */
-  private List<Segment> segments = List.of();
+  private List<BodySegment> segments = List.of();
 
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
 
@@ -85,9 +85,9 @@ public final class BodyStore {
   private Claims spared = Claims.ALL;
 
   /** A file is made in memory, as are those of a fetch or a compaction, so the heap bounds it. */
-  private int largestFileBytes = Segment.TARGET_BYTES;
+  private int largestFileBytes = BodySegment.TARGET_BYTES;
 
-  private int fileBytes = Segment.TARGET_BYTES;
+  private int fileBytes = BodySegment.TARGET_BYTES;
 
   /** The size of a file, once the disk has been measured. A backup keeps nothing free. */
   private long freeUnitBytes;
@@ -107,7 +107,7 @@ public final class BodyStore {
   /** Bodies up to here that no checkpoint names may not be stored. */
   private long shedThrough;
 
-  BodyStore(Env env, FileNames names, List<Segment> found, Provenance provenance) {
+  BodyStore(Env env, FileNames names, List<BodySegment> found, Provenance provenance) {
     this.provenance = provenance;
     this.env = env;
     this.names = names;
@@ -118,7 +118,7 @@ public final class BodyStore {
   }
 
   /** Takes in files from before the start. */
-  void addFound(List<Segment> found) {
+  void addFound(List<BodySegment> found) {
     replace(List.of(), found);
     found.forEach(file -> foundThrough = Math.max(foundThrough, file.lastPosition()));
     applyCuts();
@@ -193,7 +193,7 @@ public final class BodyStore {
 
   /** Makes new files no larger than this, whatever the disk. */
   public void limitFilesTo(long bytes) {
-    largestFileBytes = Math.clamp(bytes, LEAST_FILE_BYTES, Segment.TARGET_BYTES);
+    largestFileBytes = Math.clamp(bytes, LEAST_FILE_BYTES, BodySegment.TARGET_BYTES);
     fileBytes = Math.min(fileBytes, largestFileBytes);
     freeUnitBytes = Math.min(freeUnitBytes, largestFileBytes);
   }
@@ -215,7 +215,7 @@ public final class BodyStore {
   }
 
   private boolean isSealed(long position) {
-    for (Segment file : segments) {
+    for (BodySegment file : segments) {
       if (file.isTrustedFor(position)) {
         return true;
       }
@@ -230,7 +230,7 @@ public final class BodyStore {
 
   /** Tells, on any one thread, which records the present files have. */
   public LongPredicate inFiles() {
-    List<Segment> files = new ArrayList<>(segments);
+    List<BodySegment> files = new ArrayList<>(segments);
     return position -> {
       for (int i = 0; i < files.size(); i++) {
         if (files.get(i).isTrustedFor(position)) {
@@ -382,7 +382,7 @@ public final class BodyStore {
     BodyBuffer oldest = unwritten.getFirst();
     long keptFree = FILES_KEPT_FREE * freeUnitBytes;
     writes.chore(
-        () -> Segment.writeLeaving(Space.Margin.ofNeeded(keptFree), env.disk(), name, oldest),
+        () -> BodySegment.writeLeaving(Space.Margin.ofNeeded(keptFree), env.disk(), name, oldest),
         segment -> onWritten(oldest, segment),
         e -> onRefused(oldest, e));
   }
@@ -406,7 +406,7 @@ public final class BodyStore {
             });
   }
 
-  private void onWritten(BodyBuffer buffer, Segment segment) {
+  private void onWritten(BodyBuffer buffer, BodySegment segment) {
     if (!isNext(buffer)) {
       discard(List.of(segment));
       return;
@@ -431,21 +431,24 @@ public final class BodyStore {
    * take more.
    */
   public void write(
-      BodyBuffer bodies, boolean replacing, Consumer<Segment> done, Consumer<IOException> failed) {
+      BodyBuffer bodies,
+      boolean replacing,
+      Consumer<BodySegment> done,
+      Consumer<IOException> failed) {
     String name = nextName();
     long keptFree =
         replacing
             ? FILES_KEPT_BY_REPLACING * freeUnitBytes
             : Math.max(FILES_KEPT_FREE * freeUnitBytes, diskBytes() / KEPT_FREE_PART);
     writes.chore(
-        () -> Segment.writeLeaving(Space.Margin.ofOptional(keptFree), env.disk(), name, bodies),
+        () -> BodySegment.writeLeaving(Space.Margin.ofOptional(keptFree), env.disk(), name, bodies),
         done,
         failed);
   }
 
   /** Deletes files that are not, or no longer, part of the store. */
-  public void discard(List<Segment> files) {
-    for (Segment file : files) {
+  public void discard(List<BodySegment> files) {
+    for (BodySegment file : files) {
       env.loop()
           .offload(
               () -> {
@@ -462,14 +465,14 @@ public final class BodyStore {
   }
 
   /** Takes files into the store, and deletes others from it. */
-  void replace(List<Segment> removed, List<Segment> added) {
+  void replace(List<BodySegment> removed, List<BodySegment> added) {
     added.forEach(file -> sealedThrough = Math.max(sealedThrough, file.lastPosition()));
-    List<Segment> changed = new ArrayList<>(segments);
+    List<BodySegment> changed = new ArrayList<>(segments);
     changed.removeAll(removed);
     changed.addAll(added);
-    changed.sort(Segment.NEWEST_FIRST);
+    changed.sort(BodySegment.NEWEST_FIRST);
     segments = List.copyOf(changed);
-    diskBytes = segments.stream().mapToLong(Segment::fileBytes).sum();
+    diskBytes = segments.stream().mapToLong(BodySegment::fileBytes).sum();
     discard(removed);
   }
 
@@ -478,7 +481,7 @@ public final class BodyStore {
     spared = claims;
   }
 
-  List<Segment> segments() {
+  List<BodySegment> segments() {
     return segments;
   }
 
@@ -503,7 +506,7 @@ public final class BodyStore {
 
   /** The bodies in files, repeats and garbage included. */
   public long count() {
-    return segments.stream().mapToLong(Segment::count).sum();
+    return segments.stream().mapToLong(BodySegment::count).sum();
   }
 
   public long diskBytes() {

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  */
 record Census(List<Usage> segments, PositionList absent) {
   /** The indexes of a file's needed bodies, and the room that they take. */
-  record Usage(Segment segment, BitSet needed, long neededBytes) {}
+  record Usage(BodySegment segment, BitSet needed, long neededBytes) {}
 
   /** The feed is taken this many positions at a time, so that a bit for each stays in the cache. */
   static final int WINDOW = 1 << 18;
@@ -27,9 +27,9 @@ record Census(List<Usage> segments, PositionList absent) {
    * In each window the checkpoints set the bits of what they name, and the files clear those of
    * what they have. Of repeats, the first file's is kept.
    */
-  static Census take(List<Segment> segments, List<Checkpoint> checkpoints, Claims claims) {
+  static Census take(List<BodySegment> segments, List<GroupCheckpoint> checkpoints, Claims claims) {
     List<PositionList.Cursor> lists =
-        Stream.concat(checkpoints.stream().map(Checkpoint::bodies), claims.named())
+        Stream.concat(checkpoints.stream().map(GroupCheckpoint::bodies), claims.named())
             .map(PositionList::cursor)
             .toList();
     List<Marker> markers = segments.stream().map(segment -> new Marker(segment, claims)).toList();
@@ -52,7 +52,7 @@ record Census(List<Usage> segments, PositionList absent) {
   }
 
   /** The room that these bodies take, judged by an even sample of them. */
-  static long bytesOf(PositionList bodies, List<Segment> segments) {
+  static long bytesOf(PositionList bodies, List<BodySegment> segments) {
     int stride = Math.max(1, Math.ceilDiv(bodies.size(), SAMPLE));
     PositionList.Cursor list = bodies.cursor();
     long bytes = 0;
@@ -79,20 +79,20 @@ record Census(List<Usage> segments, PositionList absent) {
   }
 
   /** The files in which nothing is needed. */
-  List<Segment> unneeded() {
+  List<BodySegment> unneeded() {
     return segments.stream().filter(usage -> usage.needed().isEmpty()).map(Usage::segment).toList();
   }
 
   /** Goes through one file's bodies, in order of position. */
   private static final class Marker {
-    private final Segment segment;
+    private final BodySegment segment;
     private final Claims claims;
     private int edgesPassed;
     private final long[] needed;
     private long bytes;
     private final BodyIndex.Cursor next;
 
-    Marker(Segment segment, Claims claims) {
+    Marker(BodySegment segment, Claims claims) {
       this.segment = segment;
       this.claims = claims;
       next = segment.cursor();

@@ -33,8 +33,8 @@ final class CheckpointFile {
 
   private CheckpointFile() {}
 
-  static Checkpoint write(
-      Disk disk, String name, Snapshot snapshot, long planPosition, long leaptTo)
+  static GroupCheckpoint write(
+      Disk disk, String name, CopySnapshot snapshot, long planPosition, long leaptTo)
       throws IOException {
     PositionList bodies = PositionList.of(snapshot.bodies());
     WireWriter head = FORMAT.write(new WireWriter());
@@ -47,7 +47,7 @@ final class CheckpointFile {
     Space.write(
         disk, name, image.toBytes(), snapshot.state(), snapshot.length(), Space.Margin.NONE);
     long bytes = (long) image.size() + snapshot.length();
-    return new Checkpoint(
+    return new GroupCheckpoint(
         name,
         snapshot.group(),
         snapshot.position(),
@@ -59,7 +59,7 @@ final class CheckpointFile {
         bytes);
   }
 
-  static Checkpoint readHead(Disk disk, String name) throws IOException {
+  static GroupCheckpoint readHead(Disk disk, String name) throws IOException {
     try (DiskFile file = disk.open(name)) {
       WireReader head = Frames.read(file, 0);
       long stateAt = Frames.HEADER_BYTES + (long) head.remaining();
@@ -74,7 +74,7 @@ final class CheckpointFile {
         point = new FeedMark.Point(position, 0);
       }
       long leaptTo = version < 4 ? Long.MAX_VALUE : head.varlong();
-      return new Checkpoint(
+      return new GroupCheckpoint(
           name, group, position, exactAt, point, planPosition, leaptTo, bodies, file.size());
     }
   }

@@ -34,7 +34,7 @@ final class ColdReads {
     final Consumer<byte[] @Nullable []> done;
 
     /** The files when it began. While they are the store's, what they lack is not to be had. */
-    final List<Segment> files;
+    final List<BodySegment> files;
 
     final boolean patient;
 
@@ -45,7 +45,7 @@ final class ColdReads {
         long[] positions,
         byte[] @Nullable [] records,
         Consumer<byte[] @Nullable []> done,
-        List<Segment> files,
+        List<BodySegment> files,
         boolean patient) {
       this.patient = patient;
       this.positions = positions;
@@ -173,7 +173,7 @@ final class ColdReads {
   }
 
   private void read(Fetch fetch, int[] slice, int count) {
-    List<Segment> files = store.segments();
+    List<BodySegment> files = store.segments();
     reading++;
     reads += count;
     boolean[] late = {false};
@@ -191,7 +191,7 @@ final class ColdReads {
     Runnable end = slices.begin();
     loop.offload(
         () -> {
-          List<Segment> byUse = new ArrayList<>(files);
+          List<BodySegment> byUse = new ArrayList<>(files);
           byte[] @Nullable [] found = new byte[count][];
           for (int i = 0; i < count; i++) {
             found[i] = BodyStore.search(byUse, fetch.positions[slice[i]]);

@@ -71,7 +71,7 @@ final class Compactor {
 
   /** Starts a round, which also notes the bodies that it finds missing. */
   void start(
-      List<Checkpoint> checkpoints,
+      List<GroupCheckpoint> checkpoints,
       Claims claims,
       Thoroughness thoroughness,
       long spreadMillis,
@@ -81,7 +81,7 @@ final class Compactor {
     hurried = spreadMillis == 0;
     bodies.setSpared(claims);
     int fileBytes = bodies.fileBytes();
-    List<Segment> segments = bodies.segments();
+    List<BodySegment> segments = bodies.segments();
     long round = rounds++;
     env.loop()
         .offloadChore(
@@ -108,7 +108,7 @@ final class Compactor {
   }
 
   /** A checkpoint's bodies must be in files. Those that a rebuild names may still be in memory. */
-  private static Stream<PositionList> absent(Census census, List<Checkpoint> checkpoints) {
+  private static Stream<PositionList> absent(Census census, List<GroupCheckpoint> checkpoints) {
     return checkpoints.stream().map(each -> each.bodies().within(census.absent()));
   }
 
@@ -134,7 +134,7 @@ final class Compactor {
     List<Usage> chosen = new ArrayList<>();
     List<Usage> small = new ArrayList<>();
     for (Usage usage : census.segments()) {
-      Segment segment = usage.segment();
+      BodySegment segment = usage.segment();
       if (usage.needed().isEmpty() || segment.hasFailed()) {
         continue;
       }
@@ -173,7 +173,7 @@ final class Compactor {
         .offloadChore(
             () -> rewrite(batch, name),
             rewrite -> {
-              rewrittenBytes += rewrite.written().stream().mapToLong(Segment::fileBytes).sum();
+              rewrittenBytes += rewrite.written().stream().mapToLong(BodySegment::fileBytes).sum();
               bodies.replace(rewrite.copied(), rewrite.written());
               rewrite.unread().forEach(bodies.missing()::addAll);
               restAfter(batch);
@@ -204,7 +204,8 @@ final class Compactor {
     return files.stream().mapToLong(Usage::neededBytes).sum();
   }
 
-  private record Rewrite(List<Segment> copied, List<Segment> written, List<PositionList> unread) {}
+  private record Rewrite(
+      List<BodySegment> copied, List<BodySegment> written, List<PositionList> unread) {}
 
   private Rewrite rewrite(List<Usage> batch, String name) throws IOException {
     BodyBuffer kept = new BodyBuffer((int) neededBytes(batch));
@@ -219,7 +220,7 @@ final class Compactor {
     }
     if (!kept.isEmpty()) {
       Space.Margin margin = Space.Margin.ofOptional(kept.bytes() / 2);
-      rewrite.written().add(Segment.writeLeaving(margin, env.disk(), name, kept));
+      rewrite.written().add(BodySegment.writeLeaving(margin, env.disk(), name, kept));
     }
     return rewrite;
   }

@@ -105,7 +105,7 @@ public final class FeedMark {
    *
    * @param others those that are on the disk, whose points are kept
    */
-  void cover(long position, Collection<Checkpoint> others) {
+  void cover(long position, Collection<GroupCheckpoint> others) {
     Set<Long> needed = new HashSet<>();
     others.forEach(other -> needed.add(marked.ceilingKey(other.position())));
     marked.headMap(marked.isEmpty() ? 0 : marked.lastKey()).keySet().retainAll(needed);

@@ -21,16 +21,16 @@ public final class NewestBodies {
       Losses losses,
       int most,
       Consumer<List<Long>> done) {
-    List<Segment> files =
+    List<BodySegment> files =
         store.segments().stream()
             .filter(file -> file.overlaps(span.after() + 1, span.through()))
-            .sorted(Comparator.comparingLong(Segment::lastPosition).reversed())
+            .sorted(Comparator.comparingLong(BodySegment::lastPosition).reversed())
             .toList();
     loop.offload(
         () -> {
           NavigableSet<Long> newest = new TreeSet<>();
           long floor = span.after();
-          for (Segment file : files) {
+          for (BodySegment file : files) {
             BodyIndex.Cursor body = file.cursor();
             for (; body.position <= span.through() && floor < file.lastPosition(); body.advance()) {
               if (body.position > floor && !losses.isLost(body.position)) {

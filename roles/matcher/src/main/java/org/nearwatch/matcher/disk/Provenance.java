@@ -146,7 +146,7 @@ public final class Provenance {
     file.afterWriting(done);
   }
 
-  boolean cutsAll(Segment bodies) {
+  boolean cutsAll(BodySegment bodies) {
     return bodies.firstPosition() > through(bodies.name());
   }
 

@@ -27,7 +27,7 @@ public final class SavedGroup {
   }
 
   private final Disk disk;
-  private final Checkpoint checkpoint;
+  private final GroupCheckpoint checkpoint;
 
   /** A backup writes them in the order of their positions. */
   private final List<String> bodyFiles;
@@ -105,7 +105,7 @@ public final class SavedGroup {
   public final class Bodies {
     private final PositionList.Cursor wanted;
     private final Iterator<String> files = bodyFiles.iterator();
-    private @Nullable Segment open;
+    private @Nullable BodySegment open;
 
     private Bodies(PositionList.Cursor wanted) {
       this.wanted = wanted;
@@ -124,7 +124,7 @@ public final class SavedGroup {
         } else if (!files.hasNext()) {
           throw lacks(at);
         }
-        open = Segment.open(disk, files.next());
+        open = BodySegment.open(disk, files.next());
       }
       byte[] record = open.read(at);
       if (record == null) {

@@ -50,7 +50,7 @@ public final class Storage {
   private final BodyStore bodies;
   private final Compactor compactor;
   private final Ballast ballast;
-  private final SortedMap<String, Checkpoint> checkpoints = new TreeMap<>();
+  private final SortedMap<String, GroupCheckpoint> checkpoints = new TreeMap<>();
 
   /** The room that each checkpoint's bodies take, by its file. */
   private final Map<String, Long> namedBytes = new HashMap<>();
@@ -75,22 +75,22 @@ public final class Storage {
     FileNames segmentNames = new FileNames(BODIES);
     provenance = new Provenance(env, segmentNames);
     tips = new Tips(provenance);
-    List<Segment> segments = new ArrayList<>();
+    List<BodySegment> segments = new ArrayList<>();
     // A leap may have lost the group that had an id, so each history has its own newest.
     record Slot(int group, long leaptTo) {}
-    Map<Slot, Checkpoint> newest = new LinkedHashMap<>();
+    Map<Slot, GroupCheckpoint> newest = new LinkedHashMap<>();
     List<String> useless = new ArrayList<>();
     for (String name : disk.list()) {
       try {
         if (names.claim(name)) {
-          Checkpoint found = CheckpointFile.readHead(disk, name);
-          Checkpoint older = newest.put(new Slot(found.group(), found.leaptTo()), found);
+          GroupCheckpoint found = CheckpointFile.readHead(disk, name);
+          GroupCheckpoint older = newest.put(new Slot(found.group(), found.leaptTo()), found);
           if (older != null) {
             useless.add(older.file());
           }
         } else if (segmentNames.claim(name)) {
           try {
-            segments.add(Segment.open(disk, name));
+            segments.add(BodySegment.open(disk, name));
           } catch (IOException | MalformedException e) {
             LOG.warn("{} cannot be read, so its bodies are looked for: {}", name, e.toString());
             unread.add(name);
@@ -101,7 +101,7 @@ public final class Storage {
       } catch (IOException | MalformedException e) {
         String what = e instanceof MalformedException ? "is damaged" : "cannot be read";
         LOG.warn("{} {}, and is kept until it is replaced: {}", name, what, e.toString());
-        Checkpoint unknown = Checkpoint.unknown(name, -newest.size());
+        GroupCheckpoint unknown = GroupCheckpoint.unknown(name, -newest.size());
         newest.put(new Slot(unknown.group(), 0), unknown);
       }
     }
@@ -112,11 +112,11 @@ public final class Storage {
     }
     newest.values().forEach(each -> add(each, Census.bytesOf(each.bodies(), segments)));
     newest.values().forEach(each -> feedMark.addFound(each.point()));
-    segments.sort(Segment.NEWEST_FIRST);
+    segments.sort(BodySegment.NEWEST_FIRST);
     // A replay brings back whatever it needs of the bodies that no checkpoint names.
     Census census = Census.take(segments, checkpoints(), hasUnknown() ? Claims.ALL : Claims.NONE);
-    List<Segment> unnamed = census.unneeded();
-    for (Segment file : List.copyOf(segments)) {
+    List<BodySegment> unnamed = census.unneeded();
+    for (BodySegment file : List.copyOf(segments)) {
       if (unnamed.contains(file) || provenance.cutsAll(file)) {
         file.delete(disk);
         segments.remove(file);
@@ -199,7 +199,7 @@ public final class Storage {
   }
 
   /** Every checkpoint on the disk, oldest first. */
-  public List<Checkpoint> checkpoints() {
+  public List<GroupCheckpoint> checkpoints() {
     return List.copyOf(checkpoints.values());
   }
 
@@ -209,7 +209,7 @@ public final class Storage {
    * the later file for the better one.
    */
   public void save(
-      Snapshot snapshot, long planPosition, Consumer<Checkpoint> done, Runnable failed) {
+      CopySnapshot snapshot, long planPosition, Consumer<GroupCheckpoint> done, Runnable failed) {
     String before = newestFile();
     bodies.whenSynced(
         () -> saveAfter(before, snapshot, List.of(), planPosition, done, failed), failed);
@@ -220,17 +220,18 @@ public final class Storage {
    * of compaction may be running, or start until it has ended.
    */
   public void saveShed(
-      Snapshot snapshot,
+      CopySnapshot snapshot,
       long after,
-      Gathering.Source source,
+      BodyGathering.Source source,
       long planPosition,
-      Consumer<Checkpoint> done,
+      Consumer<GroupCheckpoint> done,
       Runnable failed) {
     String before = newestFile();
-    Consumer<List<Segment>> gathered =
+    Consumer<List<BodySegment>> gathered =
         files -> saveAfter(before, snapshot, files, planPosition, done, failed);
     bodies.whenSynced(
-        () -> new Gathering(env.loop(), bodies, source, gathered, failed).start(snapshot, after),
+        () ->
+            new BodyGathering(env.loop(), bodies, source, gathered, failed).start(snapshot, after),
         failed);
   }
 
@@ -240,10 +241,10 @@ public final class Storage {
 
   private void saveAfter(
       String before,
-      Snapshot snapshot,
-      List<Segment> itsBodies,
+      CopySnapshot snapshot,
+      List<BodySegment> itsBodies,
       long planPosition,
-      Consumer<Checkpoint> done,
+      Consumer<GroupCheckpoint> done,
       Runnable failed) {
     feedMark.cover(snapshot.position(), checkpoints.values());
     feedMark.afterWriting(bodies.writes().begin());
@@ -266,13 +267,13 @@ public final class Storage {
    * checkpoint, so compaction never sees them unclaimed. On failure they are discarded.
    */
   public void install(
-      Snapshot snapshot,
-      List<Segment> itsBodies,
+      CopySnapshot snapshot,
+      List<BodySegment> itsBodies,
       long planPosition,
-      Consumer<Checkpoint> done,
+      Consumer<GroupCheckpoint> done,
       Runnable failed) {
-    record Written(Checkpoint checkpoint, long namedBytes) {}
-    List<Segment> files = new ArrayList<>(itsBodies);
+    record Written(GroupCheckpoint checkpoint, long namedBytes) {}
+    List<BodySegment> files = new ArrayList<>(itsBodies);
     files.addAll(bodies.segments());
     feedMark.cover(snapshot.position(), checkpoints.values());
     String name = names.next();
@@ -283,7 +284,7 @@ public final class Storage {
         .writes()
         .chore(
             () -> {
-              Checkpoint checkpoint =
+              GroupCheckpoint checkpoint =
                   CheckpointFile.write(env.disk(), name, snapshot, planPosition, leaptTo);
               return new Written(checkpoint, Census.bytesOf(checkpoint.bodies(), files));
             },
@@ -309,7 +310,7 @@ public final class Storage {
 
   /** Reads and decodes a checkpoint's state off the loop, or says why it could not. */
   public <T> void load(
-      Checkpoint checkpoint,
+      GroupCheckpoint checkpoint,
       Function<WireReader, T> decode,
       Consumer<T> done,
       Consumer<LoadFailure> failed) {
@@ -321,7 +322,10 @@ public final class Storage {
   }
 
   private <T> void read(
-      Checkpoint checkpoint, Loop.Work<T> work, Consumer<T> done, Consumer<LoadFailure> failed) {
+      GroupCheckpoint checkpoint,
+      Loop.Work<T> work,
+      Consumer<T> done,
+      Consumer<LoadFailure> failed) {
     env.loop()
         .offloadChore(
             () -> {
@@ -345,32 +349,32 @@ public final class Storage {
 
   /** Whether a checkpoint may name any of the bodies that were found at the start. */
   private boolean hasUnknown() {
-    return checkpoints.values().stream().anyMatch(Checkpoint::isUnknown);
+    return checkpoints.values().stream().anyMatch(GroupCheckpoint::isUnknown);
   }
 
-  /** Tries again to read the head of an {@link Checkpoint#isUnknown unknown} checkpoint. */
+  /** Tries again to read the head of an {@link GroupCheckpoint#isUnknown unknown} checkpoint. */
   public void readHead(
-      Checkpoint unknown, Consumer<Checkpoint> done, Consumer<LoadFailure> failed) {
+      GroupCheckpoint unknown, Consumer<GroupCheckpoint> done, Consumer<LoadFailure> failed) {
     read(unknown, () -> CheckpointFile.readHead(env.disk(), unknown.file()), done, failed);
   }
 
   /** Puts what {@link #readHead} gave in the place of the unknown checkpoint. */
-  public void identify(Checkpoint found) {
+  public void identify(GroupCheckpoint found) {
     add(found, Census.bytesOf(found.bodies(), bodies.segments()));
   }
 
   /** The room that a checkpoint and its bodies would take if it shared none with another. */
-  public long bytesWithBodies(Checkpoint checkpoint) {
+  public long bytesWithBodies(GroupCheckpoint checkpoint) {
     return checkpoint.fileBytes() + namedBytes.getOrDefault(checkpoint.file(), 0L);
   }
 
-  private void add(Checkpoint checkpoint, long bodyBytes) {
+  private void add(GroupCheckpoint checkpoint, long bodyBytes) {
     namedBytes.put(checkpoint.file(), bodyBytes);
     checkpoints.put(checkpoint.file(), checkpoint);
     checkpointBytes += checkpoint.fileBytes();
   }
 
-  public void delete(Checkpoint checkpoint) {
+  public void delete(GroupCheckpoint checkpoint) {
     if (checkpoints.remove(checkpoint.file()) != null) {
       namedBytes.remove(checkpoint.file());
       checkpointBytes -= checkpoint.fileBytes();
@@ -397,7 +401,7 @@ public final class Storage {
    * @param ended run when it has done what it could
    */
   public void compact(
-      List<Checkpoint> needs,
+      List<GroupCheckpoint> needs,
       Claims claims,
       Thoroughness thoroughness,
       long spreadMillis,
@@ -456,9 +460,9 @@ public final class Storage {
    * rewritten.
    */
   public long workingBytes() {
-    return checkpoints.values().stream().mapToLong(Checkpoint::fileBytes).max().orElse(0)
+    return checkpoints.values().stream().mapToLong(GroupCheckpoint::fileBytes).max().orElse(0)
         + BodyStore.FILES_TO_WORK_IN
-            * bodies.segments().stream().mapToLong(Segment::fileBytes).max().orElse(0);
+            * bodies.segments().stream().mapToLong(BodySegment::fileBytes).max().orElse(0);
   }
 
   public long diskBytes() {

@@ -19,9 +19,9 @@ final class UnreadFiles {
 
   private final Env env;
   private final BodyStore store;
-  private final Supplier<List<Checkpoint>> checkpoints;
+  private final Supplier<List<GroupCheckpoint>> checkpoints;
 
-  UnreadFiles(Env env, BodyStore store, Supplier<List<Checkpoint>> checkpoints) {
+  UnreadFiles(Env env, BodyStore store, Supplier<List<GroupCheckpoint>> checkpoints) {
     this.checkpoints = checkpoints;
     this.env = env;
     this.store = store;
@@ -36,7 +36,7 @@ final class UnreadFiles {
         .offloadChore(
             () -> {
               try {
-                return Segment.open(env.disk(), name);
+                return BodySegment.open(env.disk(), name);
               } catch (MalformedException e) {
                 throw new IOException(e.getMessage(), e);
               }
@@ -48,7 +48,7 @@ final class UnreadFiles {
   private void deleteIfReplaced(String name) {
     if (!store.missing().isEmpty()
         || store.hasShedAfter(0)
-        || checkpoints.get().stream().anyMatch(Checkpoint::isUnknown)) {
+        || checkpoints.get().stream().anyMatch(GroupCheckpoint::isUnknown)) {
       retry(name);
     } else {
       store.whenSynced(() -> count(name), () -> retry(name));
@@ -57,8 +57,8 @@ final class UnreadFiles {
 
   /** Nobody has yet missed the bodies of a checkpoint that could not be read at the start. */
   private void count(String name) {
-    List<Segment> files = store.segments();
-    List<Checkpoint> naming = checkpoints.get();
+    List<BodySegment> files = store.segments();
+    List<GroupCheckpoint> naming = checkpoints.get();
     env.loop()
         .offloadChore(
             () -> Census.take(files, naming, Claims.NONE).absent(),

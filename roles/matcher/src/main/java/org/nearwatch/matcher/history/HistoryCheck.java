@@ -13,9 +13,9 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.feed.FeedCheck;
 import org.nearwatch.feed.PlanFollower;
 import org.nearwatch.matcher.disk.BodyStore;
-import org.nearwatch.matcher.disk.Checkpoint;
 import org.nearwatch.matcher.disk.Claims;
 import org.nearwatch.matcher.disk.FeedMark;
+import org.nearwatch.matcher.disk.GroupCheckpoint;
 import org.nearwatch.matcher.disk.Provenance;
 import org.nearwatch.matcher.disk.Storage;
 import org.nearwatch.matcher.disk.Tips;
@@ -89,7 +89,7 @@ public final class HistoryCheck {
   /** The last position that a checkpoint or a mark has, or 0 if there is none. */
   public static long reached(Storage storage) {
     return LongStream.concat(
-            storage.checkpoints().stream().mapToLong(Checkpoint::position),
+            storage.checkpoints().stream().mapToLong(GroupCheckpoint::position),
             storage.feedMark().atStart().stream().mapToLong(FeedMark.Point::position))
         .max()
         .orElse(0);

@@ -17,7 +17,7 @@ import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.delivery.Bodies;
-import org.nearwatch.engine.Match;
+import org.nearwatch.engine.RankedMatch;
 import org.nearwatch.matcher.disk.BodyStore;
 import org.nearwatch.storage.StoreClient;
 
@@ -78,7 +78,9 @@ public final class Borrower implements Bodies {
   public void fetch(int group, long[] positions, int[] shards, Consumer<byte[] @Nullable []> done) {
     byte[] @Nullable [] records = new byte[positions.length][];
     int[] kept =
-        IntStream.range(0, positions.length).filter(i -> shards[i] == Match.NO_SHARD).toArray();
+        IntStream.range(0, positions.length)
+            .filter(i -> shards[i] == RankedMatch.NO_SHARD)
+            .toArray();
     int[] open = {1 + positions.length - kept.length};
     Runnable endPart =
         () -> {
@@ -88,7 +90,7 @@ public final class Borrower implements Bodies {
         };
     for (int i = 0; i < positions.length; i++) {
       int index = i;
-      if (shards[i] != Match.NO_SHARD) {
+      if (shards[i] != RankedMatch.NO_SHARD) {
         find(
             positions[i],
             shards[i],

@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.nearwatch.core.record.Fill;
 import org.nearwatch.engine.Want;
-import org.nearwatch.storage.Match;
+import org.nearwatch.storage.StoredMatch;
 
 /** Gathers one group's fill, which names each post once. */
 final class FillDraft {
@@ -28,7 +28,7 @@ final class FillDraft {
     entries.add(new Fill.Entry(want.subscription(), want.widen(), share.bound(), picked));
   }
 
-  private int indexOf(Match match) {
+  private int indexOf(StoredMatch match) {
     if (!indexes.containsKey(match.position())) {
       indexes.put(match.position(), posts.size());
       posts.add(new Fill.Post(match.position(), match.latE7(), match.lonE7(), match.shard()));

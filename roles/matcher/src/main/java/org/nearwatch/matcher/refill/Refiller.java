@@ -18,9 +18,9 @@ import org.nearwatch.feed.FeedWriter;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
 import org.nearwatch.matcher.refill.Needs.Urgency;
-import org.nearwatch.storage.Match;
 import org.nearwatch.storage.Question;
 import org.nearwatch.storage.StoreClient;
+import org.nearwatch.storage.StoredMatch;
 
 /**
  * Asks for what a matcher's engines want: a widen, then a question to the store, then a fill.
@@ -251,7 +251,8 @@ public final class Refiller {
     }
 
     /** Counts a call as open, until the reply hears of it. */
-    <T> StoreClient.Reply<T> open(Round round, Function<T, List<Optional<List<Match>>>> each) {
+    <T> StoreClient.Reply<T> open(
+        Round round, Function<T, List<Optional<List<StoredMatch>>>> each) {
       calls++;
       long beganMillis = loop.nowMillis();
       return new StoreClient.Reply<>() {
@@ -259,7 +260,7 @@ public final class Refiller {
         public void onAnswer(T answer, long position) {
           calls--;
           restUntilMillis = isPaced ? 2 * loop.nowMillis() - beganMillis : restUntilMillis;
-          List<Optional<List<Match>>> answers = each.apply(answer);
+          List<Optional<List<StoredMatch>>> answers = each.apply(answer);
           round.shareOut(answers).forEach((needs, answered) -> fill(needs, answered, position));
           passedOver.addAll(round.passedOver(answers));
           advance();

@@ -13,8 +13,8 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.engine.Want;
-import org.nearwatch.storage.Match;
 import org.nearwatch.storage.Question;
+import org.nearwatch.storage.StoredMatch;
 
 /** The wants that are asked for together, of any groups: a widen for each, and one call. */
 final class Round {
@@ -128,7 +128,7 @@ final class Round {
   }
 
   /** A round of its own for each question that was too costly to be answered with the others. */
-  Collection<Round> passedOver(List<Optional<List<Match>>> answers) {
+  Collection<Round> passedOver(List<Optional<List<StoredMatch>>> answers) {
     Map<Asked, Round> rounds = new LinkedHashMap<>();
     for (Asking each : asking) {
       if (isPassedOver(each, answers)) {
@@ -138,12 +138,12 @@ final class Round {
     return rounds.values();
   }
 
-  private static boolean isPassedOver(Asking asking, List<Optional<List<Match>>> answers) {
+  private static boolean isPassedOver(Asking asking, List<Optional<List<StoredMatch>>> answers) {
     return asking.question().answer >= 0 && answers.get(asking.question().answer).isEmpty();
   }
 
   private static SharedQuestion.@Nullable Share shareOf(
-      Asking asking, List<Optional<List<Match>>> answers) {
+      Asking asking, List<Optional<List<StoredMatch>>> answers) {
     Asked question = asking.question();
     if (question.answer >= 0) {
       return question.shared.shareOf(asking.want(), answers.get(question.answer).orElseThrow());
@@ -161,7 +161,7 @@ final class Round {
         .anyMatch(each -> isRunning.test(each.needs()) && each.needs().stands(each.want()));
   }
 
-  Map<Needs, Answered> shareOut(List<Optional<List<Match>>> answers) {
+  Map<Needs, Answered> shareOut(List<Optional<List<StoredMatch>>> answers) {
     var last = answers.listIterator(answers.size() - surveys.size());
     surveys.forEach(survey -> survey.take(last.next()));
     Map<Needs, Answered> byGroup = new LinkedHashMap<>();

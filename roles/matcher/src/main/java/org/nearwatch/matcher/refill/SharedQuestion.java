@@ -4,8 +4,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.Reach;
 import org.nearwatch.engine.Want;
-import org.nearwatch.storage.Match;
 import org.nearwatch.storage.Question;
+import org.nearwatch.storage.StoredMatch;
 
 /**
  * One question for all the subscriptions that have the same pin, words, filters and k. They may
@@ -19,7 +19,7 @@ final class SharedQuestion {
   private static final int SURPLUS = 4;
 
   /** All of one subscription's live matches out to a bound, nearest first. */
-  record Share(List<Match> matches, Reach bound) {}
+  record Share(List<StoredMatch> matches, Reach bound) {}
 
   private final Want first;
   private long after;
@@ -44,8 +44,8 @@ final class SharedQuestion {
   }
 
   /** What the answer has for one of those who asked, or null if that is too little. */
-  @Nullable Share shareOf(Want want, List<Match> answer) {
-    List<Match> own =
+  @Nullable Share shareOf(Want want, List<StoredMatch> answer) {
+    List<StoredMatch> own =
         answer.stream()
             .filter(match -> match.position() > want.after() && match.rank() <= want.rank())
             .limit(want.places())

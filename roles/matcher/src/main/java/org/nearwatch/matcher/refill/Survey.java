@@ -13,8 +13,8 @@ import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.Terms;
 import org.nearwatch.engine.Want;
-import org.nearwatch.storage.Match;
 import org.nearwatch.storage.Question;
+import org.nearwatch.storage.StoredMatch;
 
 /**
  * One question for a crowd of neighbours: the posts with one keyword round their middle. One whose
@@ -60,7 +60,7 @@ final class Survey {
   /** The answer has every post that is nearer to the middle. Distances here are chords. */
   private double radius;
 
-  private List<Match> posts = List.of();
+  private List<StoredMatch> posts = List.of();
   private double[] vectors = {};
 
   Survey(Subject subject) {
@@ -98,7 +98,7 @@ final class Survey {
   }
 
   /** It is empty if the question was too costly. */
-  void take(Optional<List<Match>> answer) {
+  void take(Optional<List<StoredMatch>> answer) {
     posts = answer.orElse(List.of());
     if (answer.isEmpty() || posts.size() == count()) {
       radius = answer.isEmpty() ? 0 : Math.sqrt(posts.getLast().rank());
@@ -118,7 +118,7 @@ final class Survey {
     }
     SubscribeFacts facts = SubscribeFacts.of(want.subscribe(), 0);
     double wanted = Math.min(want.rank(), facts.cap());
-    List<Match> own = new ArrayList<>(want.places() + 1);
+    List<StoredMatch> own = new ArrayList<>(want.places() + 1);
     Reach reach = sure < 0 ? null : Reach.through(Math.min(wanted, sure * sure));
     for (int i = 0; i < surveys.size() && reach != null; i++) {
       reach = surveys.get(i).pick(want, pin, facts.where(), reach, own);
@@ -130,12 +130,13 @@ final class Survey {
   }
 
   /** Adds to a member's nearest, and gives their reach; or null if a post cannot be judged. */
-  private @Nullable Reach pick(Want want, double[] pin, byte[] where, Reach from, List<Match> own) {
+  private @Nullable Reach pick(
+      Want want, double[] pin, byte[] where, Reach from, List<StoredMatch> own) {
     double offset = Math.sqrt(rank(pin, middle, 0)) + MARGIN;
     Reach reach = from;
     double far = offset + Math.sqrt(reach.rank());
     for (int i = 0; i < posts.size() && posts.get(i).rank() <= far * far; i++) {
-      Match post = posts.get(i);
+      StoredMatch post = posts.get(i);
       double rank = rank(pin, vectors, 3 * i);
       if (!reach.includes(rank, post.position()) || post.position() <= want.after()) {
         continue;
@@ -144,7 +145,8 @@ final class Survey {
       if (passes == null) {
         return null;
       }
-      Match match = new Match(rank, post.position(), post.latE7(), post.lonE7(), post.shard());
+      StoredMatch match =
+          new StoredMatch(rank, post.position(), post.latE7(), post.lonE7(), post.shard());
       int found = passes ? Collections.binarySearch(own, match) : 0;
       if (found < 0) {
         own.add(-found - 1, match);

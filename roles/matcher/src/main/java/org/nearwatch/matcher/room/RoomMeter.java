@@ -10,7 +10,7 @@ import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Room;
 import org.nearwatch.matcher.copy.Copies;
 import org.nearwatch.matcher.copy.Copy;
-import org.nearwatch.matcher.disk.Checkpoint;
+import org.nearwatch.matcher.disk.GroupCheckpoint;
 import org.nearwatch.matcher.disk.Storage;
 
 /**
@@ -153,7 +153,7 @@ public final class RoomMeter {
   /** What its checkpoints take with their bodies, or what full results would, if that is more. */
   private double diskBytes(Copy copy, Map<String, Integer> heirs) {
     double stored = 0;
-    for (Checkpoint each : copy.basis) {
+    for (GroupCheckpoint each : copy.basis) {
       stored += (double) storage.bytesWithBodies(each) / heirs.getOrDefault(each.file(), 1);
     }
     Copy.Weight weight = copy.weight();

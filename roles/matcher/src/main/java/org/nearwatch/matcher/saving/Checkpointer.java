@@ -10,8 +10,8 @@ import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.delivery.Bodies;
 import org.nearwatch.matcher.copy.Copies;
 import org.nearwatch.matcher.copy.Copy;
-import org.nearwatch.matcher.disk.Checkpoint;
-import org.nearwatch.matcher.disk.Snapshot;
+import org.nearwatch.matcher.disk.CopySnapshot;
+import org.nearwatch.matcher.disk.GroupCheckpoint;
 import org.nearwatch.matcher.disk.Storage;
 
 /**
@@ -112,7 +112,7 @@ public final class Checkpointer {
     saving = true;
     gathering = true;
     long stored = storage.bodies().storedBytes();
-    Snapshot snapshot = snapshot(copy);
+    CopySnapshot snapshot = snapshot(copy);
     storage.saveShed(
         snapshot,
         copy.durablePosition,
@@ -129,13 +129,13 @@ public final class Checkpointer {
   }
 
   /** A buffer that grew step by step would hold up to two and a half times the snapshot. */
-  private Snapshot snapshot(Copy copy) {
+  private CopySnapshot snapshot(Copy copy) {
     int bytes = Math.toIntExact(copy.engine().bytes());
     buffer = buffer.array().length < bytes ? new WireWriter(bytes) : buffer;
     return copy.snapshot(buffer);
   }
 
-  private void onSaved(Copy copy, Checkpoint checkpoint, long storedBytes) {
+  private void onSaved(Copy copy, GroupCheckpoint checkpoint, long storedBytes) {
     copies.rebase(copy, checkpoint, storedBytes);
     reclaimer.compactSoon();
     resumeAfter(BREATH_MILLIS);

@@ -10,9 +10,9 @@ import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Plan;
-import org.nearwatch.matcher.disk.Checkpoint;
+import org.nearwatch.matcher.disk.GroupCheckpoint;
 import org.nearwatch.matcher.disk.Storage;
-import org.nearwatch.matcher.transfer.Import;
+import org.nearwatch.matcher.transfer.SnapshotImport;
 import org.nearwatch.replica.Message;
 
 /** Copies the remnants of lost groups from whichever matcher has them, one at a time. */
@@ -35,7 +35,7 @@ public final class RemnantFetcher {
   }
 
   /** Does nothing while it is busy, so ask again until {@code stored} is called. */
-  public void fetch(Plan plan, Remnant remnant, Consumer<Checkpoint> stored) {
+  public void fetch(Plan plan, Remnant remnant, Consumer<GroupCheckpoint> stored) {
     if (!busy && !resting.contains(remnant)) {
       busy = true;
       ArrayDeque<Address> sources = new ArrayDeque<>();
@@ -44,7 +44,7 @@ public final class RemnantFetcher {
           .forEach(matcher -> sources.add(matcher.node().address()));
       tryNext(
           sources,
-          new Import.Request(
+          new SnapshotImport.Request(
               Message.REMNANT, remnant.source(), remnant.position(), plan.position(), logs),
           stored,
           () -> {
@@ -56,8 +56,8 @@ public final class RemnantFetcher {
 
   private void tryNext(
       ArrayDeque<Address> sources,
-      Import.Request request,
-      Consumer<Checkpoint> stored,
+      SnapshotImport.Request request,
+      Consumer<GroupCheckpoint> stored,
       Runnable failed) {
     Address source = sources.poll();
     if (source == null) {
@@ -66,13 +66,13 @@ public final class RemnantFetcher {
       return;
     }
     var _ =
-        new Import(
+        new SnapshotImport(
             env,
             storage,
             source,
             request,
             outcome -> {
-              if (outcome instanceof Import.Fetched fetched) {
+              if (outcome instanceof SnapshotImport.Fetched fetched) {
                 busy = false;
                 storage.bodies().missing().addAll(fetched.lacking());
                 stored.accept(fetched.checkpoint());

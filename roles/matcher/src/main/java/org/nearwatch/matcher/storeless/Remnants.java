@@ -28,7 +28,7 @@ import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.matcher.copy.Copies;
 import org.nearwatch.matcher.copy.Copy;
-import org.nearwatch.matcher.disk.Checkpoint;
+import org.nearwatch.matcher.disk.GroupCheckpoint;
 import org.nearwatch.matcher.disk.Storage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,9 +76,9 @@ public final class Remnants {
       groupsOfStrays.clear();
     }
     plan = latest;
-    unreadable.retainAll(storage.checkpoints().stream().map(Checkpoint::file).toList());
+    unreadable.retainAll(storage.checkpoints().stream().map(GroupCheckpoint::file).toList());
     named().values().forEach(all -> all.forEach(this::keepApart));
-    for (Checkpoint stray : strays()) {
+    for (GroupCheckpoint stray : strays()) {
       keepApart(stray);
       Copy copy = copies.get(stray.group());
       if (copy != null && copy.basis.contains(stray) && plan.losses().isLost(copy.position)) {
@@ -91,13 +91,13 @@ public final class Remnants {
         .ifPresent(this::survey);
   }
 
-  void keepApart(Checkpoint checkpoint) {
+  void keepApart(GroupCheckpoint checkpoint) {
     if (keptApart.add(checkpoint.file())) {
       copies.keepApart(checkpoint);
     }
   }
 
-  private List<Checkpoint> strays() {
+  private List<GroupCheckpoint> strays() {
     return storage.checkpoints().stream()
         .filter(each -> plan.losses().isLost(each.position()) && isOfUse(each))
         .filter(each -> !wasBornBy(plan.groups().get(each.group()), each.position()))
@@ -109,7 +109,7 @@ public final class Remnants {
   }
 
   /** A group that was born later may have lost some of them for good, and so gets none. */
-  private void survey(Checkpoint stray) {
+  private void survey(GroupCheckpoint stray) {
     surveying = true;
     Plan now = plan;
     long kept = now.losses().lastKept(stray.position());
@@ -139,8 +139,8 @@ public final class Remnants {
   }
 
   /** By the new group, those that its rescue names and that are here. */
-  private SortedMap<Integer, List<Checkpoint>> named() {
-    SortedMap<Integer, List<Checkpoint>> named = new TreeMap<>();
+  private SortedMap<Integer, List<GroupCheckpoint>> named() {
+    SortedMap<Integer, List<GroupCheckpoint>> named = new TreeMap<>();
     plan.losses()
         .rescues()
         .forEach(
@@ -154,7 +154,7 @@ public final class Remnants {
     return named;
   }
 
-  public @Nullable Checkpoint find(int source, long position) {
+  public @Nullable GroupCheckpoint find(int source, long position) {
     return storage.checkpoints().stream()
         .filter(each -> each.group() == source && each.position() == position && isOfUse(each))
         .findFirst()
@@ -162,7 +162,7 @@ public final class Remnants {
   }
 
   /** A history with a leap that this feed lacks may have left it before the gap begins. */
-  private boolean isOfUse(Checkpoint checkpoint) {
+  private boolean isOfUse(GroupCheckpoint checkpoint) {
     long kept = plan.losses().lastKept(checkpoint.position());
     return !plan.hasStore()
         && !damaged.contains(checkpoint.file())
@@ -177,7 +177,7 @@ public final class Remnants {
     if (group == null || copy.isUsable() || copy.basis.size() != 1) {
       return false;
     }
-    Checkpoint checkpoint = copy.basis.getFirst();
+    GroupCheckpoint checkpoint = copy.basis.getFirst();
     boolean leaptOver =
         copy.setback == Copy.Setback.OUTDATED
             && plan.losses().isLost(checkpoint.position())
@@ -191,7 +191,7 @@ public final class Remnants {
         .filter(this::isRemnant)
         .forEach(copy -> all.add(describe(copy.group, copy.basis.getFirst())));
     named().forEach((group, its) -> its.forEach(each -> all.add(describe(group, each))));
-    for (Checkpoint stray : strays()) {
+    for (GroupCheckpoint stray : strays()) {
       Set<Integer> groups = groupsOfStrays.get(stray.file());
       (groups == null ? Set.of(Remnant.UNREAD) : groups)
           .forEach(group -> all.add(describe(group, stray)));
@@ -202,13 +202,16 @@ public final class Remnants {
     }
   }
 
-  private static Remnant describe(int group, Checkpoint checkpoint) {
+  private static Remnant describe(int group, GroupCheckpoint checkpoint) {
     return new Remnant(group, checkpoint.group(), checkpoint.position());
   }
 
   /** Decodes a remnant off the loop. One that proves damaged is offered no more. */
   public <T> void read(
-      Checkpoint checkpoint, Function<WireReader, T> decode, Consumer<T> done, Runnable failed) {
+      GroupCheckpoint checkpoint,
+      Function<WireReader, T> decode,
+      Consumer<T> done,
+      Runnable failed) {
     storage.load(
         checkpoint,
         decode,

@@ -14,8 +14,8 @@ import org.nearwatch.feed.FeedCheck;
 import org.nearwatch.feed.FeedReader;
 import org.nearwatch.matcher.copy.Copies;
 import org.nearwatch.matcher.copy.Copy;
-import org.nearwatch.matcher.disk.Checkpoint;
 import org.nearwatch.matcher.disk.FeedMark;
+import org.nearwatch.matcher.disk.GroupCheckpoint;
 import org.nearwatch.matcher.disk.LoadFailure;
 import org.nearwatch.matcher.disk.Storage;
 import org.slf4j.Logger;
@@ -77,7 +77,7 @@ public final class Revival {
       new LogCheck(copy);
       return;
     }
-    Checkpoint first = copy.basis.getFirst();
+    GroupCheckpoint first = copy.basis.getFirst();
     Consumer<LoadFailure> failed =
         failure -> settle(copy, failure.damaged() ? null : Copy.Setback.UNREADABLE);
     if (first.isUnknown()) {
@@ -97,7 +97,7 @@ public final class Revival {
   }
 
   /** Another state of its group goes first, but is known to do only once it is live. */
-  private void identify(Copy unknown, Checkpoint found) {
+  private void identify(Copy unknown, GroupCheckpoint found) {
     trying.remove(unknown);
     Copy other = copies.get(found.group());
     if (!copies.contains(unknown)) {

@@ -11,7 +11,7 @@ import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Rescue;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.engine.Engine;
-import org.nearwatch.matcher.disk.Checkpoint;
+import org.nearwatch.matcher.disk.GroupCheckpoint;
 import org.nearwatch.matcher.rebuild.Rebuilder;
 
 /**
@@ -31,9 +31,9 @@ public final class Seeds {
 
   /** Ask again until {@code loaded} is called. */
   public void load(Plan plan, int group, Rescue rescue, Consumer<List<Rebuilder.Seed>> loaded) {
-    List<Checkpoint> checkpoints = new ArrayList<>();
+    List<GroupCheckpoint> checkpoints = new ArrayList<>();
     for (Remnant remnant : rescue.remnants()) {
-      Checkpoint found = remnants.find(remnant.source(), remnant.position());
+      GroupCheckpoint found = remnants.find(remnant.source(), remnant.position());
       if (found == null) {
         fetcher.fetch(plan, remnant, remnants::keepApart);
       } else {
@@ -49,7 +49,7 @@ public final class Seeds {
     private final Plan plan;
     private final int group;
     private final long after;
-    private final List<Checkpoint> checkpoints;
+    private final List<GroupCheckpoint> checkpoints;
     private final Consumer<List<Rebuilder.Seed>> loaded;
     private final List<Rebuilder.Seed> seeds = new ArrayList<>();
 
@@ -57,7 +57,7 @@ public final class Seeds {
         Plan plan,
         int group,
         long after,
-        List<Checkpoint> checkpoints,
+        List<GroupCheckpoint> checkpoints,
         Consumer<List<Rebuilder.Seed>> loaded) {
       this.plan = plan;
       this.group = group;
@@ -72,7 +72,7 @@ public final class Seeds {
         loaded.accept(seeds);
         return;
       }
-      Checkpoint checkpoint = checkpoints.get(seeds.size());
+      GroupCheckpoint checkpoint = checkpoints.get(seeds.size());
       long kept = plan.losses().lastKept(checkpoint.position());
       remnants.read(
           checkpoint,

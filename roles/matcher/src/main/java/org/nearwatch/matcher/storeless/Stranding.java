@@ -67,7 +67,7 @@ public final class Stranding {
             .filter(matcher -> !matcher.name().equals(self))
             .map(matcher -> matcher.node().address())
             .toList();
-    Search.isAbsent(
+    StateSearch.isAbsent(
         env,
         other,
         others,

@@ -47,12 +47,12 @@ public record GroupBackup(long position, List<String> files) {
           }
           corner.closeFiles();
           done.accept(
-              outcome instanceof Import.Fetched fetched && fetched.lacking().size() == 0
+              outcome instanceof SnapshotImport.Fetched fetched && fetched.lacking().size() == 0
                   ? new GroupBackup(fetched.checkpoint().position(), corner.realNames())
                   : null);
         };
-    Import.Request request = new Import.Request(group, leastPosition, 0, logs);
-    Storage.open(own, storage -> new Import(own, storage, source, request, ended));
+    SnapshotImport.Request request = new SnapshotImport.Request(group, leastPosition, 0, logs);
+    Storage.open(own, storage -> new SnapshotImport(own, storage, source, request, ended));
   }
 
   /**

@@ -8,7 +8,7 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.engine.Engine;
-import org.nearwatch.matcher.disk.Checkpoint;
+import org.nearwatch.matcher.disk.GroupCheckpoint;
 import org.nearwatch.matcher.disk.Storage;
 import org.nearwatch.replica.Download;
 import org.nearwatch.replica.Fetcher;
@@ -18,7 +18,7 @@ public final class GroupFetcher implements Fetcher.Client {
   /** Hears how fetches end. */
   public interface Listener {
     /** The engine's state is that of the checkpoint, which is durable. */
-    void onFetched(Engine engine, Checkpoint checkpoint);
+    void onFetched(Engine engine, GroupCheckpoint checkpoint);
 
     /**
      * A round has found no matcher that has the group, and none that may only have paused. More
@@ -82,17 +82,17 @@ public final class GroupFetcher implements Fetcher.Client {
     Group group = group(id);
     // The log keeps the feed for this matcher from the record that made it a holder, no earlier.
     long since = Objects.requireNonNull(group.holder(self)).since();
-    Import.Request request =
+    SnapshotImport.Request request =
         half
-            ? new Import.Request(
+            ? new SnapshotImport.Request(
                 listener.missingParent(group), group.bornAt() - 1, plan.position(), logs)
-            : new Import.Request(id, since, plan.position(), logs);
-    return new Import(env, storage, source, request, done);
+            : new SnapshotImport.Request(id, since, plan.position(), logs);
+    return new SnapshotImport(env, storage, source, request, done);
   }
 
   @Override
   public void onFetched(Download.Outcome outcome) {
-    Import.Fetched fetched = (Import.Fetched) outcome;
+    SnapshotImport.Fetched fetched = (SnapshotImport.Fetched) outcome;
     storage.bodies().missing().addAll(fetched.lacking());
     listener.onFetched(fetched.engine(), fetched.checkpoint());
   }

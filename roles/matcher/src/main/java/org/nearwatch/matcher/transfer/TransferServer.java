@@ -8,7 +8,7 @@ import org.nearwatch.core.io.Link;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
-import org.nearwatch.matcher.disk.Snapshot;
+import org.nearwatch.matcher.disk.CopySnapshot;
 import org.nearwatch.matcher.disk.Storage;
 import org.nearwatch.replica.Lender;
 import org.nearwatch.replica.Message;
@@ -18,10 +18,10 @@ public final class TransferServer {
   /** The matcher's copies, as its peers may see them. */
   public interface Source extends Lender.Holdings {
     /** The present state of a live copy, or null if there is none at or past the position. */
-    @Nullable Snapshot snapshot(int group, long leastPosition);
+    @Nullable CopySnapshot snapshot(int group, long leastPosition);
 
     /** Reads the checkpoint of a group at a position, and gives null if it cannot. */
-    void remnant(int group, long position, Consumer<@Nullable Snapshot> done);
+    void remnant(int group, long position, Consumer<@Nullable CopySnapshot> done);
 
     /**
      * Reads bodies that a snapshot names, from other nodes if need be. Null is one not to be had.
@@ -53,7 +53,7 @@ public final class TransferServer {
 
     @Override
     protected @Nullable Upload upload(Link link, int group, long leastPosition) {
-      Snapshot snapshot = source.snapshot(group, leastPosition);
+      CopySnapshot snapshot = source.snapshot(group, leastPosition);
       return snapshot == null ? null : export(link, snapshot);
     }
 
@@ -85,8 +85,8 @@ public final class TransferServer {
           });
     }
 
-    private Upload export(Link link, Snapshot snapshot) {
-      return new Export(
+    private Upload export(Link link, CopySnapshot snapshot) {
+      return new SnapshotExport(
           env.loop(),
           link,
           storage,

@@ -21,8 +21,8 @@ import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.runtime.NodeRuntime;
-import org.nearwatch.workload.Post;
-import org.nearwatch.workload.Subscription;
+import org.nearwatch.workload.GeneratedPost;
+import org.nearwatch.workload.GeneratedSubscription;
 import org.nearwatch.workload.Tidewell;
 import org.nearwatch.workload.WorkloadOptions;
 
@@ -69,11 +69,11 @@ public final class StorageBench {
     RecordBatch batch = new RecordBatch();
     for (long position = 1; position <= 1_060_000; position++) {
       if (position <= 60_000) {
-        Subscription made = workload.subscription(position);
+        GeneratedSubscription made = workload.subscription(position);
         byte[] words = String.join("\n", made.keywords()).getBytes(UTF_8);
         batch.add(position, Records.subscribe(made.latE7(), made.lonE7(), made.k(), words, RECORD));
       } else {
-        Post post = workload.post(position);
+        GeneratedPost post = workload.post(position);
         byte[] words = post.text().getBytes(UTF_8);
         batch.add(position, Records.post(post.latE7(), post.lonE7(), words, RECORD));
       }
@@ -94,13 +94,13 @@ public final class StorageBench {
   private void run(boolean fetched) {
     long heapBefore = heapBytes();
     time("store and sync", 1, () -> fill(fetched));
-    List<Checkpoint> checkpoints = new ArrayList<>();
+    List<GroupCheckpoint> checkpoints = new ArrayList<>();
     for (int group = 0; group < GROUPS; group++) {
-      Snapshot snapshot =
-          new Snapshot(group, (long) BODIES * SPACING, 0, null, RECORD, 1, named(group));
+      CopySnapshot snapshot =
+          new CopySnapshot(group, (long) BODIES * SPACING, 0, null, RECORD, 1, named(group));
       checkpoints.add(await(done -> storage.save(snapshot, 1, done, () -> {})));
     }
-    List<Segment> segments = storage.bodies().segments();
+    List<BodySegment> segments = storage.bodies().segments();
     System.out.printf(
         "%d files; a body takes %.1f bytes of heap and %.1f of disk%n",
         segments.size(),

@@ -83,10 +83,10 @@ class StorageTest {
 
   @Test
   void onlyTheMarksOfCheckpointsOnTheDiskAreKept() {
-    Checkpoint last = null;
+    GroupCheckpoint last = null;
     for (int position = 1; position <= 20; position++) {
       storage.feedMark().saw(position, 7);
-      Checkpoint saved = save(position == 1 ? 1 : 2, position);
+      GroupCheckpoint saved = save(position == 1 ? 1 : 2, position);
       if (last != null && last.group() == saved.group()) {
         storage.delete(last);
       }
@@ -156,14 +156,14 @@ class StorageTest {
     world.runFor(100);
     restart();
 
-    assertThat(storage.checkpoints()).extracting(Checkpoint::position).containsExactly(900L);
+    assertThat(storage.checkpoints()).extracting(GroupCheckpoint::position).containsExactly(900L);
     assertThat(outcomes).containsExactly("failed");
   }
 
   @Test
   void aLargeCheckpointsBodiesAreWeighedByASample() {
     put(1, 9000);
-    Checkpoint third = save(1, 9000, range(1, 3001));
+    GroupCheckpoint third = save(1, 9000, range(1, 3001));
 
     assertThat(storage.bytesWithBodies(third) - third.fileBytes())
         .isEqualTo(3001L * (body(1).length + Integer.BYTES));
@@ -171,7 +171,7 @@ class StorageTest {
 
   @Test
   void diskFollowsTheResultsAndNotTheFeed() {
-    Checkpoint last = save(1, 0);
+    GroupCheckpoint last = save(1, 0);
     long early = 0;
     for (int round = 1; round <= 60; round++) {
       long end = round * 1000L;
@@ -182,7 +182,7 @@ class StorageTest {
                   LongStream.rangeClosed(end - 99, end),
                   LongStream.rangeClosed(Math.max(1, round - 9), round).map(old -> old * 1000))
               .toArray();
-      Checkpoint next = save(1, end, named.clone());
+      GroupCheckpoint next = save(1, end, named.clone());
       storage.delete(last);
       last = next;
       assertThat(compact(end)).isEmpty();
@@ -212,7 +212,7 @@ class StorageTest {
     put(1, last);
     save(1, last, range(1, last));
     put(1, last);
-    Checkpoint lacking = save(2, last + 1, last, last + 1);
+    GroupCheckpoint lacking = save(2, last + 1, last, last + 1);
 
     assertThat(compact(last + 1)).containsExactly(lacking);
     assertThat(storage.bodies().count()).isEqualTo(last);
@@ -261,12 +261,13 @@ class StorageTest {
     node.disk().writeAtomically(new FileNames("checkpoint").next(), file.array(), file.size());
     restart();
     storage.save(
-        new Snapshot(2, 60, 90, null, STATE, STATE.length, new long[0]), 8, _ -> {}, () -> {});
+        new CopySnapshot(2, 60, 90, null, STATE, STATE.length, new long[0]), 8, _ -> {}, () -> {});
     world.runFor(100);
     restart();
 
     assertThat(storage.checkpoints())
-        .extracting(Checkpoint::position, Checkpoint::exactAt, Checkpoint::planPosition)
+        .extracting(
+            GroupCheckpoint::position, GroupCheckpoint::exactAt, GroupCheckpoint::planPosition)
         .containsExactly(tuple(50L, 0L, 7L), tuple(60L, 90L, 8L));
   }
 
@@ -336,7 +337,7 @@ class StorageTest {
     assertStored(range(1, 100));
 
     restart();
-    for (Segment file : storage.bodies().segments()) {
+    for (BodySegment file : storage.bodies().segments()) {
       node.disk().flipBit(file.name(), file.cursor().offset + file.recordBytes() - 1, 0);
     }
     assertThat(Arrays.asList(fetch(range(1, 100)))).containsNull();
@@ -381,7 +382,7 @@ class StorageTest {
   void noFlippedBitIsEverReturnedAsData() throws IOException {
     put(1, 3);
     save(1, 3, 1, 2, 3);
-    Segment file = storage.bodies().segments().getFirst();
+    BodySegment file = storage.bodies().segments().getFirst();
     int start = file.cursor().offset;
     BiPredicate<String, Integer> isSpare =
         (name, at) -> name.equals(file.name()) && (at < start || at >= start + file.recordBytes());
@@ -449,7 +450,7 @@ class StorageTest {
   void aRestartKeepsTheMendedBodyAndNotTheDamagedOne() {
     put(1, 100);
     save(1, 100, range(1, 100));
-    Segment file = storage.bodies().segments().getFirst();
+    BodySegment file = storage.bodies().segments().getFirst();
     node.disk().flipBit(file.name(), file.cursor().offset, 0);
     restart();
     storage.bodies().missing().add(1);
@@ -517,7 +518,7 @@ class StorageTest {
   void readingACheckpointThatHasBeenDeletedLeavesNoFile() {
     put(1, 3);
     save(1, 3, 1, 2, 3);
-    Checkpoint gone = storage.checkpoints().getFirst();
+    GroupCheckpoint gone = storage.checkpoints().getFirst();
     storage.delete(gone);
     world.runFor(100);
     storage.load(gone, _ -> true, _ -> {}, _ -> {});
@@ -529,7 +530,7 @@ class StorageTest {
   void aTornFileIsDetected() throws IOException {
     put(1, 3);
     save(1, 3, 1, 2, 3);
-    Segment file = storage.bodies().segments().getFirst();
+    BodySegment file = storage.bodies().segments().getFirst();
     int bodiesEnd = file.cursor().offset + file.recordBytes();
     SimDisk sound = node.disk().copy();
     for (String name : sound.list()) {
@@ -580,11 +581,11 @@ class StorageTest {
   @Test
   void rotThatNobodyReadsIsFoundByTheScrub() throws IOException {
     put(1, 100);
-    Checkpoint checkpoint = save(1, 100, range(1, 100));
+    GroupCheckpoint checkpoint = save(1, 100, range(1, 100));
     String file = node.disk().list().getFirst();
     node.disk().flipBit(file, node.disk().readAll(file).length / 2, 0);
 
-    List<Checkpoint> incomplete = List.of();
+    List<GroupCheckpoint> incomplete = List.of();
     for (int round = 0; round <= 64 && incomplete.isEmpty(); round++) {
       incomplete = compact(100);
     }
@@ -611,7 +612,7 @@ class StorageTest {
     save(1, 10, range(1, 10));
     node.disk().setCapacityBytes(node.disk().usedBytes());
     put(11, 20);
-    List<Checkpoint> saved = new ArrayList<>();
+    List<GroupCheckpoint> saved = new ArrayList<>();
     storage.save(snapshot(1, 20, range(1, 20)), 1, saved::add, () -> {});
     world.runFor(5000);
 
@@ -622,7 +623,7 @@ class StorageTest {
     node.disk().setCapacityBytes(1 << 20);
     world.await("the checkpoint", 5000, () -> !saved.isEmpty());
     restart();
-    assertThat(storage.checkpoints()).extracting(Checkpoint::position).containsExactly(20L);
+    assertThat(storage.checkpoints()).extracting(GroupCheckpoint::position).containsExactly(20L);
     assertStored(range(1, 20));
   }
 
@@ -637,7 +638,7 @@ class StorageTest {
       }
     }
     List<String> states = new ArrayList<>();
-    for (Checkpoint checkpoint : storage.checkpoints()) {
+    for (GroupCheckpoint checkpoint : storage.checkpoints()) {
       assertThat(checkpoint.position()).isEqualTo(checkpoint.isUnknown() ? 0 : 3);
       storage.load(checkpoint, WireReader::string, states::add, _ -> {});
     }
@@ -700,21 +701,21 @@ class StorageTest {
     }
   }
 
-  private Checkpoint save(int group, long position, long... named) {
-    List<Checkpoint> saved = new ArrayList<>();
+  private GroupCheckpoint save(int group, long position, long... named) {
+    List<GroupCheckpoint> saved = new ArrayList<>();
     storage.save(snapshot(group, position, named), 1, saved::add, () -> {});
     world.await("the checkpoint", 1000, () -> !saved.isEmpty());
     return saved.getFirst();
   }
 
-  private List<Checkpoint> compact(long floor) {
+  private List<GroupCheckpoint> compact(long floor) {
     storage.compact(storage.checkpoints(), Claims.after(floor), Thoroughness.USUAL, 0, () -> {});
     world.runFor(100);
     return incomplete();
   }
 
   /** The checkpoints that name a body which is known to be missing. */
-  private List<Checkpoint> incomplete() {
+  private List<GroupCheckpoint> incomplete() {
     return storage.checkpoints().stream()
         .filter(
             each ->
@@ -742,8 +743,8 @@ class StorageTest {
     return fetched.getFirst();
   }
 
-  private static Snapshot snapshot(int group, long position, long... named) {
-    return new Snapshot(group, position, 0, null, STATE, STATE.length, named);
+  private static CopySnapshot snapshot(int group, long position, long... named) {
+    return new CopySnapshot(group, position, 0, null, STATE, STATE.length, named);
   }
 
   private static long[] range(long first, long last) {

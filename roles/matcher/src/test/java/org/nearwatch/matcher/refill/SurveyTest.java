@@ -19,8 +19,8 @@ import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.Value;
 import org.nearwatch.core.record.Where;
 import org.nearwatch.engine.Want;
-import org.nearwatch.storage.Match;
 import org.nearwatch.storage.Question;
+import org.nearwatch.storage.StoredMatch;
 
 class SurveyTest {
   private final SplittableRandom random = new SplittableRandom(1);
@@ -111,12 +111,12 @@ class SurveyTest {
     return ("w" + random.nextInt(3) + between + "w" + random.nextInt(3)).getBytes(UTF_8);
   }
 
-  private List<Match> answer(Question question) {
+  private List<StoredMatch> answer(Question question) {
     byte[] asked = question.subscribe();
     byte[] where = SubscribeFacts.of(asked, 0).where();
     int from = Records.wordsFrom(asked, 0);
     String keywords = new String(asked, from, Records.wordsTo(asked, 0) - from, UTF_8);
-    List<Match> all = new ArrayList<>();
+    List<StoredMatch> all = new ArrayList<>();
     for (int position = (int) question.after() + 1; position <= posts.size(); position++) {
       byte[] post = posts.get(position - 1);
       int latE7 = Records.latE7(post, 0);
@@ -126,13 +126,13 @@ class SurveyTest {
           && keywords.lines().anyMatch(new PostWords(post)::mentions)
           && Where.passes(where, 0, where.length, post, 0)) {
         all.add(
-            new Match(
+            new StoredMatch(
                 rank,
                 position,
                 latE7,
                 lonE7,
                 0,
-                question.withAttributes() ? Match.attributesOf(post) : null));
+                question.withAttributes() ? StoredMatch.attributesOf(post) : null));
       }
     }
     return all.stream().sorted().limit(question.count()).toList();

@@ -9,7 +9,7 @@ import java.util.Arrays;
 import org.nearwatch.core.record.AttributeCodes;
 import org.nearwatch.core.wire.WireWriter;
 
-/** Gathers the attributes of a segment's posts, and writes them as {@link Columns}. */
+/** Gathers the attributes of a segment's posts, and writes them as {@link CodeColumns}. */
 final class ColumnWriter {
   /** A name that one doc in so many has gets a column, which then takes at most 32 bytes a use. */
   private static final int COMMON = 8;
@@ -46,7 +46,7 @@ final class ColumnWriter {
         int[] column = columns[number];
         column[doc] = column[doc] == AttributeCodes.ABSENT ? codes.getInt(use) : AttributeCodes.ANY;
       } else {
-        rareKeys.add(Columns.key(names.getInt(use), doc));
+        rareKeys.add(CodeColumns.key(names.getInt(use), doc));
         rareCodes.add(codes.getInt(use));
       }
     }

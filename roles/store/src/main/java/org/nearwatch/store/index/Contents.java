@@ -70,7 +70,7 @@ public final class Contents {
     Contents contents = new Contents(shard, image);
     try {
       for (Image.Part part : image.parts()) {
-        Segment segment = Segment.open(disk, part.file());
+        IndexSegment segment = IndexSegment.open(disk, part.file());
         segment.states = States.unpack(part.packedStates());
         contents.runs.add(contents.runs.size() - 1, segment);
       }
@@ -82,7 +82,7 @@ public final class Contents {
   }
 
   public void close() {
-    segments(runs).forEach(Segment::close);
+    segments(runs).forEach(IndexSegment::close);
   }
 
   /**
@@ -286,10 +286,10 @@ public final class Contents {
    * @param purgeBeforeMillis a segment from before this time of day may keep no doc that is gone
    */
   public @Nullable Rewrite dueMerge(long largestBytes, long purgeBeforeMillis) {
-    List<Segment> segments = segments(runs);
+    List<IndexSegment> segments = segments(runs);
     double[] weights = new double[segments.size()];
     for (int i = 0; i < weights.length; i++) {
-      Segment segment = segments.get(i);
+      IndexSegment segment = segments.get(i);
       double share = 1 - (double) segment.states.gone() / segment.size();
       if (share <= WORTH_KEEPING || (share < 1 && segment.writtenAtMillis < purgeBeforeMillis)) {
         return new Rewrite(runs.subList(i, i + 1));
@@ -336,10 +336,10 @@ public final class Contents {
     return segments(runs).stream().map(segment -> segment.file).toList();
   }
 
-  static List<Segment> segments(List<Run> runs) {
-    List<Segment> segments = new ArrayList<>(runs.size());
+  static List<IndexSegment> segments(List<Run> runs) {
+    List<IndexSegment> segments = new ArrayList<>(runs.size());
     for (Run run : runs) {
-      if (run instanceof Segment segment) {
+      if (run instanceof IndexSegment segment) {
         segments.add(segment);
       }
     }

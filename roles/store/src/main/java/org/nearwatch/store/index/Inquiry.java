@@ -3,8 +3,8 @@ package org.nearwatch.store.index;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.nearwatch.storage.Match;
 import org.nearwatch.storage.Question;
+import org.nearwatch.storage.StoredMatch;
 
 /**
  * A search that is made in steps, on any thread, while the contents change. No post that was live
@@ -14,13 +14,13 @@ import org.nearwatch.storage.Question;
 public final class Inquiry {
   private record Visit(List<? extends Run> runs, long lastPosition, Run.Probe probe) {}
 
-  private final Search search;
+  private final NearestSearch search;
   private final long end;
   private long searchedThrough;
   private @Nullable Visit visit;
 
   public Inquiry(Question question, View first) {
-    search = new Search(question, first.shard);
+    search = new NearestSearch(question, first.shard);
     end = first.end;
   }
 
@@ -55,12 +55,12 @@ public final class Inquiry {
     if (run instanceof Tail tail) {
       return new Visit(List.of(tail), tail.lastPosition(), tail.search(search));
     }
-    List<Segment> segments = Contents.segments(visit == null ? view.runs : List.of(run));
+    List<IndexSegment> segments = Contents.segments(visit == null ? view.runs : List.of(run));
     return new Visit(segments, segments.getLast().lastPosition(), new Walk(search, segments));
   }
 
   /** Nearest first. */
-  public List<Match> matches() {
+  public List<StoredMatch> matches() {
     return search.matches();
   }
 }

@@ -29,7 +29,7 @@ public final class Rewrite {
   private final List<int[]> numbers = new ArrayList<>();
 
   /** Null until it is written, and if no doc is left. */
-  @Nullable Segment segment;
+  @Nullable IndexSegment segment;
 
   /** The segment's, as they were when it began. */
   States carried = States.allLive(0);
@@ -48,7 +48,7 @@ public final class Rewrite {
   public long expectedBytes() {
     double bytes = 0;
     for (int run = 0; run < runs.size(); run++) {
-      if (runs.get(run) instanceof Segment source) {
+      if (runs.get(run) instanceof IndexSegment source) {
         bytes += (double) source.file.diskBytes() * kept(run) / source.size();
       }
     }
@@ -82,7 +82,7 @@ public final class Rewrite {
         pass.close();
       }
     }
-    segment = Segment.open(disk, new SegmentFile(name, salt, length));
+    segment = IndexSegment.open(disk, new SegmentFile(name, salt, length));
   }
 
   private int kept(int run) {
@@ -144,7 +144,7 @@ public final class Rewrite {
 
   /** Gives the written segment the removals that have come meanwhile. */
   void catchUp() {
-    Segment written = Objects.requireNonNull(segment);
+    IndexSegment written = Objects.requireNonNull(segment);
     written.states = carried.copy();
     for (int run = 0; run < runs.size(); run++) {
       int[] to = numbers.get(run);

@@ -6,7 +6,7 @@ import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.record.Records;
 
 /** Records from one stretch of the feed, each a <em>doc</em> with a number, and with a state. */
-abstract sealed class Run permits Tail, Segment {
+abstract sealed class Run permits Tail, IndexSegment {
   /** Receives docs, and says whether it wants more. */
   interface Visitor {
     boolean visit(long key, int doc) throws IOException;

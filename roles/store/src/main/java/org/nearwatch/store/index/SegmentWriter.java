@@ -9,7 +9,7 @@ import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.wire.WireWriter;
 
-/** Writes the file of a {@link Segment}: its docs in order, and then the rest. It blocks. */
+/** Writes the file of a {@link IndexSegment}: its docs in order, and then the rest. It blocks. */
 final class SegmentWriter {
   private final BlockWriter out;
   private final int size;
@@ -56,7 +56,7 @@ final class SegmentWriter {
 
   void finish(long wallMillis, Tables tables, Sorted postings) throws IOException {
     LongSummaryStatistics range = Arrays.stream(positions).summaryStatistics();
-    WireWriter footer = Segment.FORMAT.write(new WireWriter()).i64(wallMillis);
+    WireWriter footer = IndexSegment.FORMAT.write(new WireWriter()).i64(wallMillis);
     int rows = Math.toIntExact(out.length());
     footer.varint(size).varint(range.getMin()).varint(range.getMax()).varint(rows);
     for (int doc = 0; doc < size; doc++) {
@@ -67,7 +67,7 @@ final class SegmentWriter {
     for (Key key : Key.ALL) {
       writeTable(tables.of(key), key == Key.ID ? ids : null, footer);
     }
-    Words.write(postings, out, footer);
+    TermPostings.write(postings, out, footer);
     columns.finish(size, out, footer);
     boxes.write(footer);
     footer.longs(ids.cells(), ids.cells().length);

@@ -158,7 +158,7 @@ final class Tail extends Run {
   }
 
   /** For any thread. */
-  synchronized Probe search(Search search) throws IOException {
+  synchronized Probe search(NearestSearch search) throws IOException {
     int[] terms = search.rarestTerms(own.postings::size);
     Chains.Cursor[] cursors = new Chains.Cursor[terms.length];
     Arrays.setAll(cursors, term -> own.postings.of(terms[term]));
@@ -173,7 +173,7 @@ final class Tail extends Run {
   }
 
   private record Scan(
-      Search search,
+      NearestSearch search,
       Chains.Cursor[] cursors,
       States states,
       double[] vectors,
@@ -192,7 +192,10 @@ final class Tail extends Run {
           double rank = search.rank(vectors, 3 * doc);
           if (search.wants(rank) && states.isLive(doc) && search.wants(rank, positions[doc])) {
             search.judge(
-                rank, positions[doc], record(records, offsets, doc), Search.HEAP_RECORD_EFFORT);
+                rank,
+                positions[doc],
+                record(records, offsets, doc),
+                NearestSearch.HEAP_RECORD_EFFORT);
           }
         }
       }

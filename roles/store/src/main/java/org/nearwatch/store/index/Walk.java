@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.nearwatch.store.index.Words.Postings;
+import org.nearwatch.store.index.TermPostings.Postings;
 
 /**
  * One search of some segments, nearest box first across all of them. So it reads few records beyond
@@ -45,13 +45,13 @@ final class Walk implements Run.Probe {
   private static final int POSTED = 1;
   private static final int BOX = 2;
 
-  private final Search search;
+  private final NearestSearch search;
   private final List<Ground> grounds = new ArrayList<>();
   private final LongHeapPriorityQueue leads = new LongHeapPriorityQueue(64);
 
-  Walk(Search search, List<Segment> segments) throws IOException {
+  Walk(NearestSearch search, List<IndexSegment> segments) throws IOException {
     this.search = search;
-    for (Segment segment : segments) {
+    for (IndexSegment segment : segments) {
       if (search.wants(search.leastRank(segment.boxes, 1))) {
         grounds.add(new Ground(grounds.size(), segment));
         grounds.getLast().begin();
@@ -88,21 +88,21 @@ final class Walk implements Run.Probe {
   /** One segment's part in the search. */
   private final class Ground {
     private final int number;
-    private final Segment segment;
+    private final IndexSegment segment;
     private final BlockInput in;
     private final Int2ObjectOpenHashMap<Postings> known = new Int2ObjectOpenHashMap<>(4);
 
     /** Every match is in one of these. */
     private final List<Postings> tracks = new ArrayList<>(4);
 
-    private Columns.@Nullable Sieve sieve;
+    private CodeColumns.@Nullable Sieve sieve;
 
     /** A box with room for more docs is taken to have too many postings for a scan. */
     private long guessedSpan;
 
     private int guesses;
 
-    Ground(int number, Segment segment) {
+    Ground(int number, IndexSegment segment) {
       this.number = Objects.checkIndex(number, 1 << (RANK_SHIFT - GROUND_SHIFT));
       Objects.checkIndex(segment.size(), 1 << KIND_SHIFT);
       this.segment = segment;
@@ -206,7 +206,7 @@ final class Walk implements Run.Probe {
     }
 
     void place(int doc) throws IOException {
-      Search.Presence has =
+      NearestSearch.Presence has =
           term -> {
             var _ = search.mayLookAtAnother();
             return postings(term).has(doc);
@@ -225,7 +225,7 @@ final class Walk implements Run.Probe {
       if (mayWait && !leads.isEmpty() && rank > leastRank(leads.firstLong())) {
         note(rank, PLACED, doc);
       } else if (search.wants(rank, position)) {
-        search.judge(rank, position, segment.record(in, in, doc), Search.FILE_RECORD_EFFORT);
+        search.judge(rank, position, segment.record(in, in, doc), NearestSearch.FILE_RECORD_EFFORT);
       }
     }
   }

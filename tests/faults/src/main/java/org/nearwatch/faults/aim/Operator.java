@@ -3,11 +3,11 @@ package org.nearwatch.faults.aim;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
-import org.nearwatch.faults.record.Gateways;
-import org.nearwatch.faults.record.Json;
+import org.nearwatch.faults.record.ApiJson;
+import org.nearwatch.faults.record.RandomGateways;
 
 /** The operator's calls. Each is repeated until it works, or the patience is spent. */
-record Operator(Gateways gateways, Duration patience) {
+record Operator(RandomGateways gateways, Duration patience) {
   private static final Duration PAUSE = Duration.ofMillis(100);
 
   interface Condition {
@@ -48,7 +48,7 @@ record Operator(Gateways gateways, Duration patience) {
       try {
         var answer = gateways.call(method, path, "");
         if (answer.statusCode() == 200) {
-          return Json.parse(answer.body());
+          return ApiJson.parse(answer.body());
         }
         failure = answer.body();
       } catch (IOException e) {

@@ -3,7 +3,7 @@ package org.nearwatch.faults.aim;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import java.util.List;
-import org.nearwatch.faults.history.Location;
+import org.nearwatch.faults.history.GridPoint;
 
 /** What {@code /v1/cluster} said, and {@code /v1/plan} just after it. */
 record Scene(JsonNode status, JsonNode plan) {
@@ -17,8 +17,8 @@ record Scene(JsonNode status, JsonNode plan) {
       int id,
       int lane,
       List<String> holders,
-      Location southWest,
-      Location northEast,
+      GridPoint southWest,
+      GridPoint northEast,
       boolean whole) {
     /** In degrees. */
     double narrowerSide() {
@@ -121,8 +121,8 @@ record Scene(JsonNode status, JsonNode plan) {
         node.required("id").intValue(),
         node.required("lane").intValue(),
         node.required("holders").valueStream().map(JsonNode::asText).toList(),
-        Location.ofDegrees(area.required("south").asDouble(), area.required("west").asDouble()),
-        Location.ofDegrees(area.required("north").asDouble(), area.required("east").asDouble()),
+        GridPoint.ofDegrees(area.required("south").asDouble(), area.required("west").asDouble()),
+        GridPoint.ofDegrees(area.required("north").asDouble(), area.required("east").asDouble()),
         node.required("keyword_splits").intValue() + node.required("hash_splits").intValue() == 0);
   }
 }

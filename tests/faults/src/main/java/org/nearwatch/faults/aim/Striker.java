@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.nearwatch.faults.aim.Occasion.Chance;
-import org.nearwatch.faults.record.Gateways;
+import org.nearwatch.faults.record.RandomGateways;
 import org.nearwatch.faults.record.Recorder;
 
 /**
@@ -26,7 +26,7 @@ public final class Striker {
 
   private static final Duration ATTEMPT = Duration.ofSeconds(20);
 
-  private final Machine machine;
+  private final MachineProcesses machine;
   private final Operator operator;
   private final Recorder recorder;
   private final Pace pace;
@@ -37,7 +37,11 @@ public final class Striker {
    * The recorder's clients must be running. The subscribers that it is asked for are judged too.
    */
   public Striker(
-      Machine machine, Gateways gateways, Recorder recorder, Pace pace, Consumer<String> log) {
+      MachineProcesses machine,
+      RandomGateways gateways,
+      Recorder recorder,
+      Pace pace,
+      Consumer<String> log) {
     this.machine = machine;
     this.operator = new Operator(gateways, pace.window());
     this.recorder = recorder;
@@ -123,9 +127,11 @@ public final class Striker {
 
   private Optional<Occasion> provoke(Aim aim, Scene calm) throws IOException, InterruptedException {
     return switch (aim.during()) {
-      case MOVE -> Move.provoke(aim.victim(), calm, machine, operator, attempts++);
-      case SPLIT -> Split.provoke(aim.victim(), calm, machine, recorder, pace.arrivalsPerSecond());
-      case SURGE -> Surge.provoke(aim.victim(), calm, machine, recorder, pace.arrivalsPerSecond());
+      case MOVE -> MoveAim.provoke(aim.victim(), calm, machine, operator, attempts++);
+      case SPLIT ->
+          SplitAim.provoke(aim.victim(), calm, machine, recorder, pace.arrivalsPerSecond());
+      case SURGE ->
+          SurgeAim.provoke(aim.victim(), calm, machine, recorder, pace.arrivalsPerSecond());
     };
   }
 

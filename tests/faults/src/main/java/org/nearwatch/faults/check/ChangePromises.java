@@ -7,10 +7,10 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.nearwatch.faults.check.BruteForce.Known;
+import org.nearwatch.faults.check.TrueResults.Known;
 import org.nearwatch.faults.history.Event;
 import org.nearwatch.faults.history.Event.Match;
-import org.nearwatch.faults.history.History;
+import org.nearwatch.faults.history.RunHistory;
 
 /**
  * The validator of {@code /v1/changes}, for a history that has followed every part. Each connection
@@ -19,12 +19,12 @@ import org.nearwatch.faults.history.History;
 final class ChangePromises {
   private final Truth truth;
   private final Verdict verdict;
-  private final History.Changes stream;
+  private final RunHistory.Changes stream;
 
   /** The positions of the posts that this connection has sent, by subscription. */
   private final Map<String, Set<Long>> added = new HashMap<>();
 
-  private ChangePromises(Truth truth, Verdict verdict, History.Changes stream) {
+  private ChangePromises(Truth truth, Verdict verdict, RunHistory.Changes stream) {
     this.truth = truth;
     this.verdict = verdict;
     this.stream = stream;
@@ -33,7 +33,7 @@ final class ChangePromises {
   static void missNothing(Truth truth, Verdict verdict) {
     Map<String, Integer> partOf = new HashMap<>();
     Map<Integer, Long> reached = new HashMap<>();
-    for (History.Changes stream : truth.history.changes) {
+    for (RunHistory.Changes stream : truth.history.changes) {
       reached.putIfAbsent(stream.part(), 0L);
       for (Event event : stream.events()) {
         if (event instanceof Event.Delta change) {
@@ -44,7 +44,7 @@ final class ChangePromises {
         }
       }
     }
-    for (History.Changes stream : truth.history.changes) {
+    for (RunHistory.Changes stream : truth.history.changes) {
       new ChangePromises(truth, verdict, stream)
           .check(
               partOf.keySet().stream()
@@ -55,8 +55,8 @@ final class ChangePromises {
       // The part of one that was in no change is not known, but all parts have come this far.
       long common = reached.values().stream().mapToLong(at -> at).min().orElseThrow();
       long start =
-          truth.history.changes.stream().mapToLong(History.Changes::after).min().orElseThrow();
-      var silent = new ChangePromises(truth, verdict, new History.Changes(0, start, List.of()));
+          truth.history.changes.stream().mapToLong(RunHistory.Changes::after).min().orElseThrow();
+      var silent = new ChangePromises(truth, verdict, new RunHistory.Changes(0, start, List.of()));
       truth.subscriptions.keySet().stream()
           .filter(id -> !partOf.containsKey(id))
           .forEach(id -> silent.requireAdded(id, common));

@@ -1,13 +1,13 @@
 package org.nearwatch.faults.check;
 
-import org.nearwatch.faults.history.Location;
+import org.nearwatch.faults.history.GridPoint;
 
 /** A location as the unit vector that the API's manual ranks by. */
 record Geometry(double x, double y, double z) {
   private static final double EARTH_METERS = 6_371_008.8;
   private static final double RADIANS_PER_UNIT = Math.PI / 1.8e9;
 
-  static Geometry of(Location location) {
+  static Geometry of(GridPoint location) {
     double lat = location.latE7() * RADIANS_PER_UNIT;
     double lon = (location.lon() == 180 ? -location.lonE7() : location.lonE7()) * RADIANS_PER_UNIT;
     double cos = Math.abs(location.lat()) == 90 ? 0 : StrictMath.cos(lat);

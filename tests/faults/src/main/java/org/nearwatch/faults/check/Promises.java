@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.nearwatch.faults.check.ServicePromises.Wait;
-import org.nearwatch.faults.history.History;
+import org.nearwatch.faults.history.RunHistory;
 
 /** Each promise with its validators. */
 @SuppressWarnings("ImmutableEnumChecker") // The validators are static methods.
@@ -51,7 +51,7 @@ public enum Promises {
     this.validators = List.of(validators);
   }
 
-  public static List<Verdict> judge(History history, List<Promises> promises) {
+  public static List<Verdict> judge(RunHistory history, List<Promises> promises) {
     Truth truth = new Truth(history);
     return promises.stream()
         .map(
@@ -64,7 +64,7 @@ public enum Promises {
   }
 
   /** How much a history holds, and how much the faults were felt. */
-  public static String summary(History history) {
+  public static String summary(RunHistory history) {
     List<Wait> answers =
         history.acks.stream().map(ack -> new Wait(ack.sentNanos(), ack.atNanos())).toList();
     return """
@@ -78,13 +78,13 @@ public enum Promises {
     """
         .formatted(
             history.acks.size(),
-            history.acks.stream().filter(History.Ack::duplicate).count(),
+            history.acks.stream().filter(RunHistory.Ack::duplicate).count(),
             history.failedWrites.size(),
             history.reads.size() + history.gone.size(),
             history.failedReads.size(),
             history.feed.stream().mapToLong(page -> page.writes().size()).sum(),
             history.streams.size(),
-            history.streams.stream().filter(History.Stream::broken).count(),
+            history.streams.stream().filter(RunHistory.Stream::broken).count(),
             history.silences.size(),
             history.streams.stream().mapToLong(stream -> stream.events().size()).sum(),
             spread(history, answers),
@@ -95,13 +95,13 @@ public enum Promises {
   }
 
   /** For each gateway, the breaks of its streams that came over 10 s after the one before. */
-  static Map<URI, List<Instant>> breaks(History history) {
+  static Map<URI, List<Instant>> breaks(RunHistory history) {
     Map<URI, List<Instant>> breaks = new TreeMap<>();
     Map<URI, Long> lastNanos = new HashMap<>();
-    for (History.Stream stream :
+    for (RunHistory.Stream stream :
         history.streams.stream()
-            .filter(History.Stream::broken)
-            .sorted(Comparator.comparingLong(History.Stream::closedNanos))
+            .filter(RunHistory.Stream::broken)
+            .sorted(Comparator.comparingLong(RunHistory.Stream::closedNanos))
             .toList()) {
       Long before = lastNanos.put(stream.gateway(), stream.closedNanos());
       if (before == null || stream.closedNanos() - before > APART_NANOS) {
@@ -114,7 +114,7 @@ public enum Promises {
   }
 
   /** Percentiles, then the longest waits that began over 10 s apart, each with its beginning. */
-  private static String spread(History history, List<Wait> waits) {
+  private static String spread(RunHistory history, List<Wait> waits) {
     if (waits.isEmpty()) {
       return "none";
     }

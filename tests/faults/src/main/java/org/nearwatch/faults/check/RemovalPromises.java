@@ -12,11 +12,11 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.stream.LongStream;
-import org.nearwatch.faults.check.BruteForce.Known;
-import org.nearwatch.faults.history.History.Ack;
-import org.nearwatch.faults.history.History.Lookup;
-import org.nearwatch.faults.history.History.Removal;
-import org.nearwatch.faults.history.Write;
+import org.nearwatch.faults.check.TrueResults.Known;
+import org.nearwatch.faults.history.ClientWrite;
+import org.nearwatch.faults.history.RunHistory.Ack;
+import org.nearwatch.faults.history.RunHistory.Lookup;
+import org.nearwatch.faults.history.RunHistory.Removal;
 
 /** The validators of posts that leave. The others take the feed's removals on trust. */
 final class RemovalPromises {
@@ -42,8 +42,8 @@ final class RemovalPromises {
         unexplained.remove(removal);
         String owed = "";
         if (next != null && truth.history.removers.contains(next.write())) {
-          owed = next.write() instanceof Write.Put ? "replaced" : "withdrawn";
-        } else if (ack.write() instanceof Write.Put(_, _, Instant expiry) && expiry != null) {
+          owed = next.write() instanceof ClientWrite.Put ? "replaced" : "withdrawn";
+        } else if (ack.write() instanceof ClientWrite.Put(_, _, Instant expiry) && expiry != null) {
           owed = "expired";
           var seen = removal == null ? null : firstSeenNanos.ceilingEntry(removal.position());
           // The history's time of day is rounded down.
@@ -52,14 +52,14 @@ final class RemovalPromises {
                   || truth.history.timeOfDay(seen.getValue()).plusMillis(1).isAfter(expiry),
               "expired early",
               ack);
-        } else if (next != null && ack.write() instanceof Write.Put) {
+        } else if (next != null && ack.write() instanceof ClientWrite.Put) {
           verdict.expect(false, "an edit missed the live post (that, the edit)", ack, next);
         }
         verdict.expect(
             removal == null
                 ? owed.isEmpty()
                 : (removal.reason().equals(owed)
-                    && ack.write() instanceof Write.Put
+                    && ack.write() instanceof ClientWrite.Put
                     && (next == null || removal.position() <= next.position())),
             "a post did not leave as it should (its put, the reason owed, the removal)",
             ack,
@@ -84,7 +84,7 @@ final class RemovalPromises {
               .filter(ack -> ack.sentNanos() > lookup.atNanos())
               .mapToLong(Ack::position)
               .min()
-              .orElse(BruteForce.NEVER);
+              .orElse(TrueResults.NEVER);
       LongStream moments =
           ofId.stream().flatMapToLong(post -> LongStream.of(post.position(), post.until()));
       verdict.expect(
@@ -123,15 +123,18 @@ final class RemovalPromises {
 
   private static List<Known> posts(Truth truth, List<Ack> acks) {
     return acks.stream()
-        .filter(ack -> ack.write() instanceof Write.Put)
-        .map(ack -> truth.known(((Write.Put) ack.write()).post(), ack.position()))
+        .filter(ack -> ack.write() instanceof ClientWrite.Put)
+        .map(ack -> truth.known(((ClientWrite.Put) ack.write()).post(), ack.position()))
         .toList();
   }
 
   /** The puts and withdrawals of each id, in the order of their positions. */
   private static Map<String, List<Ack>> editsById(Truth truth) {
     return truth.firstAcks.values().stream()
-        .filter(ack -> ack.write() instanceof Write.Put || ack.write() instanceof Write.Withdraw)
+        .filter(
+            ack ->
+                ack.write() instanceof ClientWrite.Put
+                    || ack.write() instanceof ClientWrite.Withdraw)
         .sorted(Comparator.comparingLong(Ack::position))
         .collect(groupingBy(Ack::id));
   }

@@ -8,11 +8,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import org.nearwatch.faults.check.BruteForce.Known;
+import org.nearwatch.faults.check.TrueResults.Known;
+import org.nearwatch.faults.history.ClientWrite;
 import org.nearwatch.faults.history.Event;
 import org.nearwatch.faults.history.Event.Match;
-import org.nearwatch.faults.history.History;
-import org.nearwatch.faults.history.Write;
+import org.nearwatch.faults.history.RunHistory;
 
 /** The validators of what reads and streams show. */
 final class ResultPromises {
@@ -24,22 +24,22 @@ final class ResultPromises {
   private ResultPromises() {}
 
   static void exact(Truth truth, Verdict verdict) {
-    for (History.Read read : truth.history.reads) {
+    for (RunHistory.Read read : truth.history.reads) {
       Event.Result result = read.result();
-      Write.Subscribe made = truth.subscribe(read.id());
+      ClientWrite.Subscribe made = truth.subscribe(read.id());
       verdict.expect(
           result.id().equals(read.id())
               && read.since() == truth.since(read.id())
               && read.echo()
                   .equals(
-                      new Write.Subscribe(
+                      new ClientWrite.Subscribe(
                           "", made.location(), made.keywords(), made.k(), made.existing())),
           "not the subscription that was made",
           made,
           read);
       compare(truth, verdict, result.id(), result.position(), result.matches());
     }
-    for (History.Stream stream : truth.history.streams) {
+    for (RunHistory.Stream stream : truth.history.streams) {
       Map<String, List<Match>> shown = new HashMap<>();
       for (Event event : stream.events()) {
         if (event instanceof Event.Result result) {
@@ -57,12 +57,12 @@ final class ResultPromises {
     }
   }
 
-  private static boolean isHeld(Truth truth, History.Stream stream, String id) {
+  private static boolean isHeld(Truth truth, RunHistory.Stream stream, String id) {
     return stream.knownAt() > 0 && truth.since(id) <= stream.knownAt();
   }
 
   /** What a stream's client said that it holds. */
-  private static List<Match> held(Truth truth, History.Stream stream, String id) {
+  private static List<Match> held(Truth truth, RunHistory.Stream stream, String id) {
     return isHeld(truth, stream, id) ? truth.matches(id, stream.knownAt()) : List.of();
   }
 
@@ -71,7 +71,7 @@ final class ResultPromises {
    * unless a rebuild of their group has hidden that.
    */
   static void resumesSendOnlyNews(Truth truth, Verdict verdict) {
-    for (History.Stream stream : truth.history.streams) {
+    for (RunHistory.Stream stream : truth.history.streams) {
       for (Event event : stream.events()) {
         String id =
             switch (event) {
@@ -84,7 +84,7 @@ final class ResultPromises {
               truth.nextChange(id, stream.knownAt()) <= event.position()
                   || truth.history.rebuilds.stream()
                       .filter(rebuild -> mayHold(truth, rebuild, id))
-                      .map(History.Rebuild::position)
+                      .map(RunHistory.Rebuild::position)
                       .anyMatch(at -> at >= stream.knownAt() && at <= event.position()),
               "sent again, though unchanged since",
               stream.knownAt(),
@@ -98,9 +98,9 @@ final class ResultPromises {
    * The API tells only a group's area, which groups split by keyword, hash or lane share. It tells
    * nothing of one that came and went between two looks at the plan.
    */
-  private static boolean mayHold(Truth truth, History.Rebuild rebuild, String id) {
-    Map<Integer, History.Area> areas = truth.history.areas;
-    History.Area area =
+  private static boolean mayHold(Truth truth, RunHistory.Rebuild rebuild, String id) {
+    Map<Integer, RunHistory.Area> areas = truth.history.areas;
+    RunHistory.Area area =
         areas.get(areas.containsKey(rebuild.fresh()) ? rebuild.fresh() : rebuild.group());
     return area == null || area.contains(truth.subscribe(id).location());
   }
@@ -158,7 +158,7 @@ final class ResultPromises {
 
   /** Each result that the client holds is the one as of the {@code progress}. */
   static void progressIsTrue(Truth truth, Verdict verdict) {
-    for (History.Stream stream : truth.history.streams) {
+    for (RunHistory.Stream stream : truth.history.streams) {
       Map<String, Long> heldAsOf = new HashMap<>();
       Map<String, Long> staleFrom = new HashMap<>();
       BiConsumer<String, Long> hold =
@@ -206,11 +206,11 @@ final class ResultPromises {
   }
 
   static void neverGoBack(Truth truth, Verdict verdict) {
-    for (History.Read read : truth.history.reads) {
+    for (RunHistory.Read read : truth.history.reads) {
       long floor = floor(truth, read.floor(), read.sentNanos());
       verdict.expect(read.result().position() >= floor, "a read fell short of", floor, read);
     }
-    for (History.Stream stream : truth.history.streams) {
+    for (RunHistory.Stream stream : truth.history.streams) {
       long floor = floor(truth, stream.floor(), stream.sentNanos());
       for (Event event : stream.events()) {
         verdict.expect(event.position() >= floor, "an event fell short of", floor, event);
@@ -220,19 +220,19 @@ final class ResultPromises {
   }
 
   private static long floor(Truth truth, long asked, long sentNanos) {
-    return asked == History.DEFAULT_FLOOR ? truth.seenBefore(sentNanos) : asked;
+    return asked == RunHistory.DEFAULT_FLOOR ? truth.seenBefore(sentNanos) : asked;
   }
 
   /** A subscription ends when it is unsubscribed, and not otherwise. */
   static void endWhenAsked(Truth truth, Verdict verdict) {
-    for (History.Gone gone : truth.history.gone) {
+    for (RunHistory.Gone gone : truth.history.gone) {
       verdict.expect(wasAsked(truth, gone.id(), gone.atNanos()), "gone unasked", gone);
     }
-    for (History.Read read : truth.history.reads) {
+    for (RunHistory.Read read : truth.history.reads) {
       Event.Result result = read.result();
       verdict.expect(result.position() < truth.endedBy(result.id()), "read past its end", read);
     }
-    for (History.Stream stream : truth.history.streams) {
+    for (RunHistory.Stream stream : truth.history.streams) {
       Set<String> open = new HashSet<>(stream.ids());
       for (Event event : stream.events()) {
         switch (event) {

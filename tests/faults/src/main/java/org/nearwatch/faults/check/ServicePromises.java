@@ -10,9 +10,9 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import org.nearwatch.faults.history.ClientWrite;
 import org.nearwatch.faults.history.Event;
-import org.nearwatch.faults.history.History;
-import org.nearwatch.faults.history.Write;
+import org.nearwatch.faults.history.RunHistory;
 
 /** The validators of when, and whether, the cluster answers. */
 final class ServicePromises {
@@ -30,20 +30,20 @@ final class ServicePromises {
   private ServicePromises() {}
 
   static void answersAreAllowed(Truth truth, Verdict verdict) {
-    for (History.Ack ack : truth.history.acks) {
+    for (RunHistory.Ack ack : truth.history.acks) {
       verdict.expect(ack.position() > 0 && ack.position() < POSITIONS, "no position", ack);
       boolean named =
           switch (ack.write()) {
-            case Write.Post post -> post.id().equals(ack.id());
-            case Write.Put put -> put.post().id().equals(ack.id());
-            case Write.Withdraw withdraw -> withdraw.id().equals(ack.id());
-            case Write.Unsubscribe(String id) -> id.equals(ack.id());
-            case Write.Subscribe _ -> URL_SAFE.matcher(ack.id()).matches();
+            case ClientWrite.Post post -> post.id().equals(ack.id());
+            case ClientWrite.Put put -> put.post().id().equals(ack.id());
+            case ClientWrite.Withdraw withdraw -> withdraw.id().equals(ack.id());
+            case ClientWrite.Unsubscribe(String id) -> id.equals(ack.id());
+            case ClientWrite.Subscribe _ -> URL_SAFE.matcher(ack.id()).matches();
           };
       verdict.expect(named, "a wrong id", ack);
     }
     truth.history.surprises.forEach(surprise -> verdict.expect(false, "unexpected", surprise));
-    for (History.Silence silence : truth.history.silences) {
+    for (RunHistory.Silence silence : truth.history.silences) {
       verdict.expect(
           !silence.healthy(),
           "a healthy gateway left a stream silent (which, until)",
@@ -90,7 +90,7 @@ final class ServicePromises {
   static void uninterrupted(Truth truth, Verdict verdict) {
     truth.history.failedWrites.forEach(why -> verdict.expect(false, "a write failed", why));
     truth.history.failedReads.forEach(why -> verdict.expect(false, "a read failed", why));
-    for (History.Stream stream : truth.history.streams) {
+    for (RunHistory.Stream stream : truth.history.streams) {
       verdict.expect(!stream.broken(), "a stream broke, of subscriptions", stream.ids().size());
     }
   }
@@ -99,15 +99,15 @@ final class ServicePromises {
    * At each event, and when a stream closed, how long it had owed the next acknowledged write. The
    * wait on a silent stream goes on through the connections that replace it.
    */
-  static List<Wait> lags(History history) {
+  static List<Wait> lags(RunHistory history) {
     NavigableMap<Long, Long> ackedNanos = ackedNanos(history);
     List<Wait> lags = new ArrayList<>();
-    for (History.Stream stream : history.streams) {
+    for (RunHistory.Stream stream : history.streams) {
       List<Event> events = new ArrayList<>(stream.events());
       events.add(new Event.Progress(stream.closedNanos(), Long.MAX_VALUE));
       lags.addAll(lags(ackedNanos, stream.sentNanos(), events));
     }
-    for (History.Silence silence : history.silences) {
+    for (RunHistory.Silence silence : history.silences) {
       var owed = ackedNanos.higherEntry(silence.position());
       if (owed != null) {
         lags.add(new Wait(Math.max(owed.getValue(), silence.openedNanos()), silence.untilNanos()));
@@ -135,16 +135,16 @@ final class ServicePromises {
    * healthy. Only a wait that an event ended counts: any other connection may have been to a
    * process that had died.
    */
-  static List<Wait> lagsWhileHealthy(History history) {
+  static List<Wait> lagsWhileHealthy(RunHistory history) {
     NavigableMap<Long, Long> ackedNanos = ackedNanos(history);
     Map<URI, NavigableMap<Long, Long>> askedByAnswered = new HashMap<>();
-    for (History.Healthy answer : history.healthy) {
+    for (RunHistory.Healthy answer : history.healthy) {
       askedByAnswered
           .computeIfAbsent(answer.gateway(), _ -> new TreeMap<>())
           .put(answer.atNanos(), answer.sentNanos());
     }
     List<Wait> waits = new ArrayList<>();
-    for (History.Stream stream : history.streams) {
+    for (RunHistory.Stream stream : history.streams) {
       var answers = askedByAnswered.getOrDefault(stream.gateway(), new TreeMap<>());
       for (Wait lag : lags(ackedNanos, stream.sentNanos(), stream.events())) {
         var last = answers.lowerEntry(lag.untilNanos());
@@ -157,10 +157,10 @@ final class ServicePromises {
   }
 
   /** At each progress that repeated the one before, how long a later write had been owed. */
-  static List<Wait> falseRests(History history) {
+  static List<Wait> falseRests(RunHistory history) {
     NavigableMap<Long, Long> ackedNanos = ackedNanos(history);
     List<Wait> waits = new ArrayList<>();
-    for (History.Stream stream : history.streams) {
+    for (RunHistory.Stream stream : history.streams) {
       long last = 0;
       for (Event event : stream.events()) {
         if (event instanceof Event.Progress(long atNanos, long position)) {
@@ -175,7 +175,7 @@ final class ServicePromises {
     return waits;
   }
 
-  private static NavigableMap<Long, Long> ackedNanos(History history) {
+  private static NavigableMap<Long, Long> ackedNanos(RunHistory history) {
     NavigableMap<Long, Long> ackedNanos = new TreeMap<>();
     history.acks.forEach(ack -> ackedNanos.merge(ack.position(), ack.atNanos(), Math::min));
     return ackedNanos;

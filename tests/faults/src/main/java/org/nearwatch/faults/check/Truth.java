@@ -9,19 +9,19 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
-import org.nearwatch.faults.check.BruteForce.Changes;
-import org.nearwatch.faults.check.BruteForce.Known;
+import org.nearwatch.faults.check.TrueResults.Changes;
+import org.nearwatch.faults.check.TrueResults.Known;
+import org.nearwatch.faults.history.ClientWrite;
 import org.nearwatch.faults.history.Event;
-import org.nearwatch.faults.history.History;
-import org.nearwatch.faults.history.History.Ack;
-import org.nearwatch.faults.history.Write;
+import org.nearwatch.faults.history.RunHistory;
+import org.nearwatch.faults.history.RunHistory.Ack;
 
 /** What follows from the acknowledgements, for the validators to hold the rest to. */
 final class Truth {
-  final History history;
+  final RunHistory history;
 
   /** The first answer to each write, by what the feed lists of it. */
-  final Map<Write, Ack> firstAcks = new LinkedHashMap<>();
+  final Map<ClientWrite, Ack> firstAcks = new LinkedHashMap<>();
 
   /** The first answer to each subscribe, by the id that it issued. */
   final Map<String, Ack> subscriptions = new LinkedHashMap<>();
@@ -36,23 +36,23 @@ final class Truth {
   private final Map<String, Long> endedBy = new HashMap<>();
   private final NavigableMap<Long, Long> highestSeen = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
   private final Map<String, Changes> changes = new ConcurrentHashMap<>();
-  private final BruteForce stored;
-  private final BruteForce perhapsStored;
+  private final TrueResults stored;
+  private final TrueResults perhapsStored;
 
-  Truth(History history) {
+  Truth(RunHistory history) {
     this.history = history;
     for (Ack ack : history.acks) {
       firstAcks.putIfAbsent(ack.write().listed(), ack);
-      if (ack.write() instanceof Write.Subscribe) {
+      if (ack.write() instanceof ClientWrite.Subscribe) {
         subscriptions.putIfAbsent(ack.id(), ack);
-      } else if (ack.write() instanceof Write.Unsubscribe(String id)) {
+      } else if (ack.write() instanceof ClientWrite.Unsubscribe(String id)) {
         endedBy.merge(id, ack.position(), Math::min);
         unsubscribeSentNanos.merge(id, ack.sentNanos(), Math::min);
       }
       seen(ack.atNanos(), ack.position());
     }
-    for (Write write : history.pending) {
-      if (write instanceof Write.Unsubscribe(String id)) {
+    for (ClientWrite write : history.pending) {
+      if (write instanceof ClientWrite.Unsubscribe(String id)) {
         unsubscribeSentNanos.put(id, Long.MIN_VALUE + 1);
       }
     }
@@ -62,7 +62,10 @@ final class Truth {
     history.reads.forEach(read -> firstShown.merge(read.id(), read.result().position(), Math::min));
     stored = posts(firstAcks.keySet().stream());
     perhapsStored =
-        posts(history.pending.stream().map(Write::listed).filter(w -> !firstAcks.containsKey(w)));
+        posts(
+            history.pending.stream()
+                .map(ClientWrite::listed)
+                .filter(w -> !firstAcks.containsKey(w)));
     // Most of the judging is here, so it is done at once and on all cores.
     List.copyOf(subscriptions.keySet()).parallelStream()
         .forEach(id -> changes.put(id, stored.changes(subscribe(id), since(id), endedBy(id))));
@@ -71,7 +74,7 @@ final class Truth {
   /** Everything shown, by a read or a stream. */
   Stream<Event> events() {
     return Stream.concat(
-        history.reads.stream().map(History.Read::result),
+        history.reads.stream().map(RunHistory.Read::result),
         history.streams.stream().flatMap(stream -> stream.events().stream()));
   }
 
@@ -97,8 +100,8 @@ final class Truth {
     return history.pending.isEmpty() || !perhapsStored.anyMentions(subscribe(id));
   }
 
-  Write.Subscribe subscribe(String id) {
-    return (Write.Subscribe) subscribeAck(id).write();
+  ClientWrite.Subscribe subscribe(String id) {
+    return (ClientWrite.Subscribe) subscribeAck(id).write();
   }
 
   long since(String id) {
@@ -131,8 +134,8 @@ final class Truth {
     return subscribe(id).existing() && position < firstShown.getOrDefault(id, Long.MAX_VALUE);
   }
 
-  Known known(Write.Post post, long position) {
-    return new Known(post, position, removedAt.getOrDefault(position, BruteForce.NEVER));
+  Known known(ClientWrite.Post post, long position) {
+    return new Known(post, position, removedAt.getOrDefault(position, TrueResults.NEVER));
   }
 
   private Ack subscribeAck(String id) {
@@ -143,14 +146,14 @@ final class Truth {
     return Objects.requireNonNull(changes.get(id), () -> "no one was issued " + id);
   }
 
-  private BruteForce posts(Stream<Write> writes) {
-    return new BruteForce(
+  private TrueResults posts(Stream<ClientWrite> writes) {
+    return new TrueResults(
         writes
-            .filter(Write.Post.class::isInstance)
+            .filter(ClientWrite.Post.class::isInstance)
             .map(
                 write -> {
                   Ack ack = firstAcks.get(write);
-                  return known((Write.Post) write, ack == null ? 0 : ack.position());
+                  return known((ClientWrite.Post) write, ack == null ? 0 : ack.position());
                 })
             .toList());
   }

@@ -4,10 +4,10 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.nearwatch.faults.history.History.Ack;
-import org.nearwatch.faults.history.History.FeedPage;
-import org.nearwatch.faults.history.History.Stored;
-import org.nearwatch.faults.history.Write;
+import org.nearwatch.faults.history.ClientWrite;
+import org.nearwatch.faults.history.RunHistory.Ack;
+import org.nearwatch.faults.history.RunHistory.FeedPage;
+import org.nearwatch.faults.history.RunHistory.Stored;
 
 /** The validators of what an acknowledgement means. */
 final class WritePromises {
@@ -15,7 +15,7 @@ final class WritePromises {
 
   /** A lost write shows as a hole in the feed, or as its position given out again. */
   static void survive(Truth truth, Verdict verdict) {
-    Map<Long, Write> owners = new HashMap<>();
+    Map<Long, ClientWrite> owners = new HashMap<>();
     NavigableMap<Long, Long> listedRanges = new TreeMap<>();
     Map<Long, Stored> listed = new HashMap<>();
     for (FeedPage page : truth.history.feed) {
@@ -23,16 +23,16 @@ final class WritePromises {
       page.writes().forEach(stored -> listed.put(stored.position(), stored));
     }
     for (Ack ack : truth.history.acks) {
-      Write owner = owners.computeIfAbsent(ack.position(), _ -> ack.write());
+      ClientWrite owner = owners.computeIfAbsent(ack.position(), _ -> ack.write());
       verdict.expect(owner.equals(ack.write()), "two writes have one position", ack, owner);
-      if (ack.write() instanceof Write.Subscribe) {
+      if (ack.write() instanceof ClientWrite.Subscribe) {
         Ack first = truth.subscriptions.getOrDefault(ack.id(), ack);
         verdict.expect(first.write().equals(ack.write()), "two subscribes have one id", ack, first);
       }
       var range = listedRanges.lowerEntry(ack.position());
       if (range != null
           && ack.position() <= range.getValue()
-          && !(ack.write() instanceof Write.Withdraw)) {
+          && !(ack.write() instanceof ClientWrite.Withdraw)) {
         var expected = new Stored(ack.position(), ack.id(), ack.write().listed());
         Stored found = listed.getOrDefault(ack.position(), new Stored(0, "nothing", ack.write()));
         verdict.expect(expected.equals(found), "not in the feed (sent, found)", expected, found);
@@ -43,7 +43,7 @@ final class WritePromises {
   static void storedOnce(Truth truth, Verdict verdict) {
     for (Ack ack : truth.history.acks) {
       Ack first = truth.firstAcks.getOrDefault(ack.write().listed(), ack);
-      if (!first.equals(ack) && !(ack.write() instanceof Write.Unsubscribe)) {
+      if (!first.equals(ack) && !(ack.write() instanceof ClientWrite.Unsubscribe)) {
         verdict.expect(
             ack.duplicate() && ack.position() == first.position() && ack.id().equals(first.id()),
             "a repeat got another answer",
@@ -59,7 +59,7 @@ final class WritePromises {
     }
     for (FeedPage page : truth.history.feed) {
       for (Stored stored : page.writes()) {
-        if (!(stored.write() instanceof Write.Unsubscribe)) {
+        if (!(stored.write() instanceof ClientWrite.Unsubscribe)) {
           Ack first = truth.firstAcks.get(stored.write());
           verdict.expect(
               first != null && first.position() == stored.position(),
@@ -85,7 +85,7 @@ final class WritePromises {
     for (Ack ack : truth.firstAcks.values()) {
       long before = truth.seenBefore(ack.sentNanos());
       verdict.expect(ack.position() > before, "landed at or before a known position", ack, before);
-      if (!ack.duplicate() && !(ack.write() instanceof Write.Unsubscribe)) {
+      if (!ack.duplicate() && !(ack.write() instanceof ClientWrite.Unsubscribe)) {
         Long last = lastOfRequest.put(ack.request(), ack.position());
         if (last != null) {
           verdict.expect(ack.position() > last, "landed before an earlier line", ack, last);

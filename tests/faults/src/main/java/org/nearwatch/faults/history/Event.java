@@ -9,7 +9,7 @@ public sealed interface Event {
   long position();
 
   /** A post as a result showed it. */
-  record Match(Write.Post post, long position, double meters) {}
+  record Match(ClientWrite.Post post, long position, double meters) {}
 
   record Result(long atNanos, long position, String id, List<Match> matches) implements Event {}
 

@@ -29,12 +29,12 @@ record Frame(String name, String id, String data) {
   }
 
   JsonNode parse() {
-    JsonNode parsed = Json.parse(data);
+    JsonNode parsed = ApiJson.parse(data);
     if (name.equals("change")) {
-      if (Long.parseLong(id) >= Json.position(parsed)) {
+      if (Long.parseLong(id) >= ApiJson.position(parsed)) {
         throw new IllegalStateException("to resume from this id would skip changes: " + this);
       }
-    } else if (!Long.toString(Json.position(parsed)).equals(id)) {
+    } else if (!Long.toString(ApiJson.position(parsed)).equals(id)) {
       throw new IllegalStateException("an event's id is not its position: " + this);
     }
     return parsed;

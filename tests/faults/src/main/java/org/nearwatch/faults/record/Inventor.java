@@ -7,8 +7,8 @@ import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.nearwatch.faults.history.Location;
-import org.nearwatch.faults.history.Write;
+import org.nearwatch.faults.history.ClientWrite;
+import org.nearwatch.faults.history.GridPoint;
 
 /**
  * Makes up writes that favour awkward locations and ties. Every word and name starts with a tag.
@@ -24,16 +24,16 @@ final class Inventor {
 
   private static final int LONGEST_LIFE_MILLIS = 5000;
   private static final List<String> SEPARATORS = List.of(" ", " ", "-", ", ", " #");
-  private static final List<Location> TOWNS =
+  private static final List<GridPoint> TOWNS =
       List.of(
-          Location.ofDegrees(40.7, -74),
-          Location.ofDegrees(34, -118.2),
-          Location.ofDegrees(-33.9, 151.2),
-          Location.ofDegrees(-16.8, 180),
-          Location.ofDegrees(-16.8, -180),
-          Location.ofDegrees(90, 0),
-          Location.ofDegrees(-90, 45),
-          Location.ofDegrees(0, 0));
+          GridPoint.ofDegrees(40.7, -74),
+          GridPoint.ofDegrees(34, -118.2),
+          GridPoint.ofDegrees(-33.9, 151.2),
+          GridPoint.ofDegrees(-16.8, 180),
+          GridPoint.ofDegrees(-16.8, -180),
+          GridPoint.ofDegrees(90, 0),
+          GridPoint.ofDegrees(-90, 45),
+          GridPoint.ofDegrees(0, 0));
 
   private final String tag;
   private final SplittableRandom random;
@@ -46,18 +46,18 @@ final class Inventor {
     wording = new Wording(tag, random);
   }
 
-  synchronized Write.Post post() {
+  synchronized ClientWrite.Post post() {
     return post(List.of());
   }
 
-  synchronized Write.Subscribe subscribe() {
+  synchronized ClientWrite.Subscribe subscribe() {
     return subscribe(/* existing= */ false);
   }
 
-  synchronized Write.Subscribe subscribe(boolean existing) {
+  synchronized ClientWrite.Subscribe subscribe(boolean existing) {
     List<String> keywords =
         Stream.generate(wording::keyword).limit(random.nextInt(1, 6)).distinct().toList();
-    return new Write.Subscribe(name(), location(), keywords, random.nextInt(1, 21), existing);
+    return new ClientWrite.Subscribe(name(), location(), keywords, random.nextInt(1, 21), existing);
   }
 
   synchronized String listing() {
@@ -65,7 +65,7 @@ final class Inventor {
   }
 
   /** A put or a withdrawal of some listing. One put in three expires soon. */
-  synchronized Write edit() {
+  synchronized ClientWrite edit() {
     if (random.nextInt(4) == 0) {
       return withdrawal(listing());
     }
@@ -73,31 +73,32 @@ final class Inventor {
     return put(listing(), location(), List.of(), random.nextInt(3) == 0 ? soon : null);
   }
 
-  synchronized Write withdrawal(String id) {
-    return new Write.Withdraw(name(), id);
+  synchronized ClientWrite withdrawal(String id) {
+    return new ClientWrite.Withdraw(name(), id);
   }
 
   /** A dealer's posts, on the crowds' words and nearer to them than nearly all others. */
-  synchronized List<Write.Put> stock() {
-    Location town = TOWNS.get(random.nextInt(3));
+  synchronized List<ClientWrite.Put> stock() {
+    GridPoint town = TOWNS.get(random.nextInt(3));
     List<String> words = List.of(tag + "w1", tag + "w2", tag + "w3");
     return Stream.generate(() -> put(name(), near(town, 0.001), words, null)).limit(STOCK).toList();
   }
 
-  private Write.Put put(String id, Location at, List<String> keywords, @Nullable Instant expiry) {
-    Write.Post like = post(keywords);
-    return new Write.Put(
-        name(), new Write.Post(id, at, like.text(), like.keywords(), like.data()), expiry);
+  private ClientWrite.Put put(
+      String id, GridPoint at, List<String> keywords, @Nullable Instant expiry) {
+    ClientWrite.Post like = post(keywords);
+    return new ClientWrite.Put(
+        name(), new ClientWrite.Post(id, at, like.text(), like.keywords(), like.data()), expiry);
   }
 
   /**
    * A subscription to a new word, then fewer posts with that word than its k. Its result lists them
    * all for ever, so it shows a lost or doubled post even after the feed is trimmed.
    */
-  synchronized List<Write> witnessedPosts() {
+  synchronized List<ClientWrite> witnessedPosts() {
     String word = name();
-    List<Write> writes = new ArrayList<>();
-    writes.add(new Write.Subscribe(word, location(), List.of(word), 20));
+    List<ClientWrite> writes = new ArrayList<>();
+    writes.add(new ClientWrite.Subscribe(word, location(), List.of(word), 20));
     for (int i = 0; i < POSTS_PER_WITNESS; i++) {
       writes.add(post(List.of(word)));
     }
@@ -105,14 +106,14 @@ final class Inventor {
   }
 
   /** A crowd within about 300 m, on the three busiest words. */
-  synchronized List<Write> crowd(int size) {
+  synchronized List<ClientWrite> crowd(int size) {
     return crowd(TOWNS.get(random.nextInt(3)), size);
   }
 
-  synchronized List<Write> crowd(Location centre, int size) {
-    return Stream.<Write>generate(
+  synchronized List<ClientWrite> crowd(GridPoint centre, int size) {
+    return Stream.<ClientWrite>generate(
             () ->
-                new Write.Subscribe(
+                new ClientWrite.Subscribe(
                     name(),
                     near(centre, 0.001),
                     List.of(tag + "w" + random.nextInt(1, 4)),
@@ -124,12 +125,12 @@ final class Inventor {
   /**
    * People all over an area. Nine in ten wait for a word that never comes, which is cheap to judge.
    */
-  synchronized List<Write> settlers(Location southWest, Location northEast, int size) {
-    return Stream.<Write>generate(
+  synchronized List<ClientWrite> settlers(GridPoint southWest, GridPoint northEast, int size) {
+    return Stream.<ClientWrite>generate(
             () ->
-                new Write.Subscribe(
+                new ClientWrite.Subscribe(
                     name(),
-                    Location.ofDegrees(
+                    GridPoint.ofDegrees(
                         between(southWest.lat(), northEast.lat()),
                         between(southWest.lon(), northEast.lon())),
                     List.of(random.nextInt(10) == 0 ? wording.word() : tag + "never"),
@@ -142,7 +143,7 @@ final class Inventor {
     return low + random.nextDouble() * (high - low);
   }
 
-  private Write.Post post(List<String> keywords) {
+  private ClientWrite.Post post(List<String> keywords) {
     List<String> words = wording.post();
     List<String> fields = new ArrayList<>(keywords);
     if (words.size() > 1 && random.nextInt(5) == 0) {
@@ -157,7 +158,7 @@ final class Inventor {
       text.append(SEPARATORS.get(random.nextInt(SEPARATORS.size())));
       text.append(respell(word));
     }
-    return new Write.Post(
+    return new ClientWrite.Post(
         name(), location(), text.toString(), List.copyOf(fields), random.nextLong());
   }
 
@@ -175,17 +176,17 @@ final class Inventor {
     return tag + "n" + names++;
   }
 
-  private Location location() {
-    Location town = TOWNS.get(random.nextInt(TOWNS.size()));
+  private GridPoint location() {
+    GridPoint town = TOWNS.get(random.nextInt(TOWNS.size()));
     return switch (random.nextInt(20)) {
       case 0 -> town;
-      case 1, 2 -> Location.ofDegrees(random.nextDouble(-90, 90), random.nextDouble(-180, 180));
+      case 1, 2 -> GridPoint.ofDegrees(random.nextDouble(-90, 90), random.nextDouble(-180, 180));
       default -> near(town, Math.pow(10, random.nextDouble(-3, 0)));
     };
   }
 
-  private Location near(Location centre, double degrees) {
-    return Location.ofDegrees(
+  private GridPoint near(GridPoint centre, double degrees) {
+    return GridPoint.ofDegrees(
         Math.clamp(random.nextGaussian(centre.lat(), degrees), -90, 90),
         Math.IEEEremainder(random.nextGaussian(centre.lon(), degrees), 360));
   }

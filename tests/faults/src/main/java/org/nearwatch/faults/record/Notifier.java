@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import org.nearwatch.faults.history.Event;
-import org.nearwatch.faults.history.History;
+import org.nearwatch.faults.history.RunHistory;
 
 /**
  * A backend that follows one part of all changes. It often leaves, and resumes on any gateway from
@@ -55,12 +55,12 @@ record Notifier(Watcher watcher, String tag, int part, int parts, long start, At
     } finally {
       reading.interrupt();
       reading.join();
-      watcher.history().changes.add(new History.Changes(part, after, events));
+      watcher.history().changes.add(new RunHistory.Changes(part, after, events));
     }
   }
 
   private void read(long after, long goal, List<Event> events) {
-    Gateways gateways = watcher.gateways();
+    RandomGateways gateways = watcher.gateways();
     String path = "/v1/changes?after=%d&part=%d/%d&every_ms=200".formatted(after, part, parts);
     var handler = HttpResponse.BodyHandlers.ofInputStream();
     try {
@@ -68,7 +68,7 @@ record Notifier(Watcher watcher, String tag, int part, int parts, long start, At
       try (var lines = new BufferedReader(new InputStreamReader(answer.body(), UTF_8))) {
         if (answer.statusCode() == 200) {
           readUntil(goal, lines, events);
-        } else if (!Writer.isRefusal(answer)) {
+        } else if (!RecordingWriter.isRefusal(answer)) {
           throw new IllegalStateException(lines.readLine());
         }
       }

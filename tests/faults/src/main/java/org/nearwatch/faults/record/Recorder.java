@@ -1,7 +1,7 @@
 package org.nearwatch.faults.record;
 
-import static org.nearwatch.faults.history.History.DEFAULT_FLOOR;
-import static org.nearwatch.faults.record.Writer.batches;
+import static org.nearwatch.faults.history.RunHistory.DEFAULT_FLOOR;
+import static org.nearwatch.faults.record.RecordingWriter.batches;
 
 import java.io.IOException;
 import java.net.URI;
@@ -24,11 +24,11 @@ import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.nearwatch.faults.history.ClientWrite;
 import org.nearwatch.faults.history.Event;
-import org.nearwatch.faults.history.History;
-import org.nearwatch.faults.history.History.Ack;
-import org.nearwatch.faults.history.Location;
-import org.nearwatch.faults.history.Write;
+import org.nearwatch.faults.history.GridPoint;
+import org.nearwatch.faults.history.RunHistory;
+import org.nearwatch.faults.history.RunHistory.Ack;
 import org.nearwatch.faults.record.Watcher.Kind;
 
 /**
@@ -53,7 +53,7 @@ public final class Recorder implements AutoCloseable {
 
   private static final Pattern REBUILD = Pattern.compile("rebuild group (\\d+) as (\\d+)");
 
-  private final History history = new History();
+  private final RunHistory history = new RunHistory();
 
   /** Not digits alone: four words like "q123w1" have more spellings than a keyword may. */
   private final String tag =
@@ -67,8 +67,8 @@ public final class Recorder implements AutoCloseable {
 
   private final List<Notifier> notifiers = new ArrayList<>();
   private final Inventor inventor;
-  private final Writer writer;
-  private final Reader reader;
+  private final RecordingWriter writer;
+  private final RecordingReader reader;
   private final Trader trader;
   private final Watcher watcher;
   private final List<String> subscriptions = Collections.synchronizedList(new ArrayList<>());
@@ -76,16 +76,16 @@ public final class Recorder implements AutoCloseable {
   private final ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor();
 
   /** The seed shapes the writes. The words are new in each run all the same. */
-  public Recorder(Gateways gateways, long seed) {
-    Json json = new Json();
+  public Recorder(RandomGateways gateways, long seed) {
+    ApiJson json = new ApiJson();
     inventor = new Inventor(tag, seed);
-    writer = new Writer(gateways, history);
-    reader = new Reader(gateways, history, json);
+    writer = new RecordingWriter(gateways, history);
+    reader = new RecordingReader(gateways, history, json);
     trader = new Trader(inventor, writer, reader);
     watcher = new Watcher(gateways, history, json, Watcher.SILENCE, pace::isShutdown);
   }
 
-  public History history() {
+  public RunHistory history() {
     return history;
   }
 
@@ -114,7 +114,9 @@ public final class Recorder implements AutoCloseable {
     every(calls / 2, 64, this::postAndRepeat);
     every(calls / 2, 64, this::subscribeAndRepeat);
     every(
-        calls / 4, 64, () -> writer.write(recent(1).stream().map(Write.Unsubscribe::new).toList()));
+        calls / 4,
+        64,
+        () -> writer.write(recent(1).stream().map(ClientWrite.Unsubscribe::new).toList()));
     every(calls * 2, 128, this::read);
     every(2, 12, () -> watchAndResume(Kind.SINGLE, recent(1)));
     every(0.5, 3, () -> watchAndResume(Kind.FULL, recent(WATCHED_TOGETHER)));
@@ -130,7 +132,7 @@ public final class Recorder implements AutoCloseable {
     if (answer.statusCode() != 200) {
       return;
     }
-    var plan = Json.parse(answer.body());
+    var plan = ApiJson.parse(answer.body());
     for (var group : plan.path("groups")) {
       var area = group.path("area");
       if (group.path("lane").asInt() < 0) {
@@ -138,15 +140,15 @@ public final class Recorder implements AutoCloseable {
       }
       history.areas.put(
           group.path("id").asInt(),
-          new History.Area(
-              Location.ofDegrees(area.path("south").asDouble(), area.path("west").asDouble()),
-              Location.ofDegrees(area.path("north").asDouble(), area.path("east").asDouble())));
+          new RunHistory.Area(
+              GridPoint.ofDegrees(area.path("south").asDouble(), area.path("west").asDouble()),
+              GridPoint.ofDegrees(area.path("north").asDouble(), area.path("east").asDouble())));
     }
     for (var event : plan.path("events")) {
       var rebuild = REBUILD.matcher(event.path("action").asText());
       if (rebuild.matches()) {
         history.rebuilds.add(
-            new History.Rebuild(
+            new RunHistory.Rebuild(
                 event.path("position").asLong(),
                 Integer.parseInt(rebuild.group(1)),
                 Integer.parseInt(rebuild.group(2))));
@@ -191,24 +193,24 @@ public final class Recorder implements AutoCloseable {
         () -> {
           long sentNanos = System.nanoTime();
           if (watcher.gateways().saysHealthy(gateway, HEALTH_PATIENCE)) {
-            history.healthy.add(new History.Healthy(gateway, sentNanos, System.nanoTime()));
+            history.healthy.add(new RunHistory.Healthy(gateway, sentNanos, System.nanoTime()));
           }
         });
   }
 
   /** Subscribers spread over an area. */
-  public Influx settle(Location southWest, Location northEast, int perSecond) {
+  public Influx settle(GridPoint southWest, GridPoint northEast, int perSecond) {
     return influx(perSecond, size -> inventor.settlers(southWest, northEast, size));
   }
 
   /** Subscribers at one spot. */
-  public Influx crowd(Location spot, int perSecond) {
+  public Influx crowd(GridPoint spot, int perSecond) {
     return influx(perSecond, size -> inventor.crowd(spot, size));
   }
 
   /** Some of each batch are watched at once, and one joins those that the other clients use. */
-  private Influx influx(int perSecond, IntFunction<List<Write>> batch) {
-    int size = Math.clamp(perSecond / 10, 2, Writer.BATCH_LINES);
+  private Influx influx(int perSecond, IntFunction<List<ClientWrite>> batch) {
+    int size = Math.clamp(perSecond / 10, 2, RecordingWriter.BATCH_LINES);
     return new Influx(
         writer,
         influx ->
@@ -228,7 +230,7 @@ public final class Recorder implements AutoCloseable {
    * Lets the clients finish, then reads back every subscription and the feed. If that takes more
    * than the patience, the history says so by what it lacks.
    */
-  public History finish(Duration patience) throws InterruptedException {
+  public RunHistory finish(Duration patience) throws InterruptedException {
     long deadline = System.nanoTime() + patience.toNanos();
     pace.close();
     clients.shutdown();
@@ -280,7 +282,7 @@ public final class Recorder implements AutoCloseable {
   }
 
   private void postAndRepeat() throws IOException, InterruptedException {
-    Write.Post post = inventor.post();
+    ClientWrite.Post post = inventor.post();
     writer.write(List.of(post));
     if (oneIn(4)) {
       dawdle();
@@ -290,7 +292,7 @@ public final class Recorder implements AutoCloseable {
   }
 
   private void subscribeAndRepeat() throws IOException, InterruptedException {
-    List<Write> subscribe = List.of(inventor.subscribe());
+    List<ClientWrite> subscribe = List.of(inventor.subscribe());
     String id = writer.write(subscribe).getFirst().id();
     subscriptions.add(id);
     if (oneIn(4)) {
@@ -309,7 +311,7 @@ public final class Recorder implements AutoCloseable {
 
   private void surge(int size) throws InterruptedException {
     List<String> ids = new ArrayList<>();
-    for (List<Write> batch : batches(inventor.crowd(size), Writer.BATCH_LINES)) {
+    for (List<ClientWrite> batch : batches(inventor.crowd(size), RecordingWriter.BATCH_LINES)) {
       writer.write(batch).forEach(ack -> ids.add(ack.id()));
     }
     watchAndResume(oneIn(2) ? Kind.DELTA : Kind.COMPACT, ids);
@@ -336,7 +338,7 @@ public final class Recorder implements AutoCloseable {
     trader.readBack();
     Set<String> ids =
         history.acks.stream()
-            .filter(ack -> ack.write() instanceof Write.Subscribe)
+            .filter(ack -> ack.write() instanceof ClientWrite.Subscribe)
             .map(Ack::id)
             .collect(Collectors.toSet());
     for (List<String> some : batches(List.copyOf(ids), SWEPT_TOGETHER)) {

@@ -15,7 +15,7 @@ final class SilenceTimer {
   private static final int SILENCES_TO_A_STALL = 4;
   private static final int QUESTIONS_IN_A_SILENCE = 8;
 
-  private final Gateways gateways;
+  private final RandomGateways gateways;
   private final URI gateway;
   private final long limitNanos;
   private final long questionNanos;
@@ -31,7 +31,7 @@ final class SilenceTimer {
 
   private boolean healthy;
 
-  SilenceTimer(Gateways gateways, URI gateway, Duration limit) {
+  SilenceTimer(RandomGateways gateways, URI gateway, Duration limit) {
     this.gateways = gateways;
     this.gateway = gateway;
     limitNanos = limit.toNanos();

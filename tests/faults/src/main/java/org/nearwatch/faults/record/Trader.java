@@ -5,14 +5,14 @@ import static java.util.stream.Collectors.toSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.nearwatch.faults.history.History;
-import org.nearwatch.faults.history.Write;
+import org.nearwatch.faults.history.ClientWrite;
+import org.nearwatch.faults.history.RunHistory;
 
 /** The clients whose posts leave again. */
-record Trader(Inventor inventor, Writer writer, Reader reader) {
+record Trader(Inventor inventor, RecordingWriter writer, RecordingReader reader) {
   /** Some are repeated later, when their ids may have other posts. */
   void edit(int lines) throws InterruptedException {
-    List<Write> edits = Stream.generate(inventor::edit).limit(lines).toList();
+    List<ClientWrite> edits = Stream.generate(inventor::edit).limit(lines).toList();
     reader.lookUp(writer.write(edits).getLast().id());
     if (Recorder.oneIn(4)) {
       Recorder.dawdle();
@@ -22,7 +22,7 @@ record Trader(Inventor inventor, Writer writer, Reader reader) {
 
   /** Takes over many results, and then leaves them with fewer than k. */
   void deal() throws InterruptedException {
-    List<Write.Put> stock = inventor.stock();
+    List<ClientWrite.Put> stock = inventor.stock();
     writer.write(stock);
     Recorder.dawdle();
     writer.write(stock.stream().map(put -> inventor.withdrawal(put.post().id())).toList());
@@ -30,17 +30,20 @@ record Trader(Inventor inventor, Writer writer, Reader reader) {
 
   /** Reads each id that was put until it has no post that is to expire, and then the removals. */
   void readBack() throws InterruptedException {
-    List<Write.Put> puts =
+    List<ClientWrite.Put> puts =
         reader.history().acks.stream()
-            .map(History.Ack::write)
-            .filter(Write.Put.class::isInstance)
-            .map(Write.Put.class::cast)
+            .map(RunHistory.Ack::write)
+            .filter(ClientWrite.Put.class::isInstance)
+            .map(ClientWrite.Put.class::cast)
             .toList();
-    Set<Write.Post> expiring =
-        puts.stream().filter(put -> put.expiresAt() != null).map(Write.Put::post).collect(toSet());
+    Set<ClientWrite.Post> expiring =
+        puts.stream()
+            .filter(put -> put.expiresAt() != null)
+            .map(ClientWrite.Put::post)
+            .collect(toSet());
     Set<String> ids = puts.stream().map(put -> put.post().id()).collect(toSet());
     for (String id : ids) {
-      History.Lookup found;
+      RunHistory.Lookup found;
       while ((found = reader.lookUp(id)) == null || expiring.contains(found.post())) {
         Thread.sleep(200);
       }

@@ -18,7 +18,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.nearwatch.faults.history.Event;
-import org.nearwatch.faults.history.History;
+import org.nearwatch.faults.history.RunHistory;
 
 /**
  * Holds one stream open at a time for its caller, and notes its events.
@@ -26,12 +26,12 @@ import org.nearwatch.faults.history.History;
  * @param silence how long a stream may send nothing before it is dropped
  */
 record Watcher(
-    Gateways gateways,
-    History history,
-    Json json,
+    RandomGateways gateways,
+    RunHistory history,
+    ApiJson json,
     Duration silence,
     BooleanSupplier finishing,
-    Holdings holdings) {
+    CompactResults holdings) {
   /** As in the project's clients. */
   static final Duration SILENCE = Duration.ofSeconds(8);
 
@@ -57,8 +57,12 @@ record Watcher(
   }
 
   Watcher(
-      Gateways gateways, History history, Json json, Duration silence, BooleanSupplier finishing) {
-    this(gateways, history, json, silence, finishing, new Holdings());
+      RandomGateways gateways,
+      RunHistory history,
+      ApiJson json,
+      Duration silence,
+      BooleanSupplier finishing) {
+    this(gateways, history, json, silence, finishing, new CompactResults());
   }
 
   /** Another client, which holds no result yet. */
@@ -133,7 +137,7 @@ record Watcher(
                 .findFirst()
                 .orElseGet(System::nanoTime);
         history.silences.add(
-            new History.Silence(
+            new RunHistory.Silence(
                 dropped.gateway(),
                 openedNanos,
                 dropped.position(),
@@ -174,7 +178,7 @@ record Watcher(
                           && !events.isEmpty()
                           && ended < ids.size());
               history.streams.add(
-                  new History.Stream(
+                  new RunHistory.Stream(
                       gateway, ids, sentNanos, System.nanoTime(), floor, knownAt, events, broken));
             });
     boolean mayFallSilent = life.compareTo(silence) > 0;
@@ -199,14 +203,14 @@ record Watcher(
     var handler = HttpResponse.BodyHandlers.ofInputStream();
     if (kind == Kind.SINGLE) {
       Map<String, String> headers =
-          floor == History.DEFAULT_FLOOR ? Map.of() : Map.of("Last-Event-ID", "" + floor);
+          floor == RunHistory.DEFAULT_FLOOR ? Map.of() : Map.of("Last-Event-ID", "" + floor);
       String path = "/v1/subscriptions/" + ids.getFirst() + "/events?progress_ms=100";
       return gateways.send(gateway, "GET", path, "", headers, handler);
     }
     ObjectNode body =
-        Json.object().put(kind == Kind.COMPACT ? "compact" : "delta", kind != Kind.FULL);
+        ApiJson.object().put(kind == Kind.COMPACT ? "compact" : "delta", kind != Kind.FULL);
     ids.forEach(body.putArray("subscriptions")::add);
-    if (floor != History.DEFAULT_FLOOR) {
+    if (floor != RunHistory.DEFAULT_FLOOR) {
       body.put("min_position", floor);
     }
     if (knownAt > 0) {
@@ -224,7 +228,7 @@ record Watcher(
       throws IOException {
     quiet.begin();
     try (var lines = new BufferedReader(new InputStreamReader(answer.body(), UTF_8))) {
-      if (kind != Kind.SINGLE && Writer.isRefusal(answer)) {
+      if (kind != Kind.SINGLE && RecordingWriter.isRefusal(answer)) {
         return;
       }
       if (answer.statusCode() != 200) {

@@ -13,7 +13,7 @@ import static org.nearwatch.faults.check.Promises.SERVICE_IS_UNINTERRUPTED;
 import static org.nearwatch.faults.check.Promises.SERVICE_RETURNS;
 import static org.nearwatch.faults.check.Promises.SUBSCRIPTIONS_END_WHEN_ASKED;
 import static org.nearwatch.faults.check.Promises.WRITES_LAND_IN_ORDER;
-import static org.nearwatch.faults.history.History.DEFAULT_FLOOR;
+import static org.nearwatch.faults.history.RunHistory.DEFAULT_FLOOR;
 
 import java.net.URI;
 import java.util.ArrayList;
@@ -26,21 +26,23 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.nearwatch.faults.history.ClientWrite;
 import org.nearwatch.faults.history.Event;
 import org.nearwatch.faults.history.Event.Match;
-import org.nearwatch.faults.history.History;
-import org.nearwatch.faults.history.History.Ack;
-import org.nearwatch.faults.history.History.Stored;
-import org.nearwatch.faults.history.Location;
-import org.nearwatch.faults.history.Write;
+import org.nearwatch.faults.history.GridPoint;
+import org.nearwatch.faults.history.RunHistory;
+import org.nearwatch.faults.history.RunHistory.Ack;
+import org.nearwatch.faults.history.RunHistory.Stored;
 
 /** A small history worked out by hand, and one planted violation after another. */
 class PromisesTest {
   private static final String ID = "s";
-  private static final Write SUBSCRIBE =
-      new Write.Subscribe("key", Location.ofDegrees(0, 180), List.of("bike", "coffee table"), 2);
-  private static final Write.Subscribe ECHO =
-      new Write.Subscribe("", Location.ofDegrees(0, 180), List.of("bike", "coffee table"), 2);
+  private static final ClientWrite SUBSCRIBE =
+      new ClientWrite.Subscribe(
+          "key", GridPoint.ofDegrees(0, 180), List.of("bike", "coffee table"), 2);
+  private static final ClientWrite.Subscribe ECHO =
+      new ClientWrite.Subscribe(
+          "", GridPoint.ofDegrees(0, 180), List.of("bike", "coffee table"), 2);
   private static final Match EARLY = match(1, 180, "bike", 0);
   private static final Match FAR = match(3, 178, "Ｃoffée-table", 222_390.2);
   private static final Match NEAR = match(4, -179, "#BIKE", 111_195.1);
@@ -72,10 +74,10 @@ class PromisesTest {
   }
 
   private static boolean mayRepeatAfterRebuild(long position, int west, int east) {
-    History history = trueHistory();
+    RunHistory history = trueHistory();
     history.areas.put(
-        2, new History.Area(Location.ofDegrees(-90, west), Location.ofDegrees(90, east)));
-    history.rebuilds.add(new History.Rebuild(position, 2, 3));
+        2, new RunHistory.Area(GridPoint.ofDegrees(-90, west), GridPoint.ofDegrees(90, east)));
+    history.rebuilds.add(new RunHistory.Rebuild(position, 2, 3));
     return keepsResults(history, 5, result(6, NEAR, TIED));
   }
 
@@ -88,7 +90,7 @@ class PromisesTest {
 
   @Test
   void aResultThatAnUnacknowledgedPostMayBeInIsNotJudged() {
-    History history = trueHistory();
+    RunHistory history = trueHistory();
     Match unknown = match(5, 180, "bike", 0);
     history.pending.add(unknown.post());
     read(history, DEFAULT_FLOOR, 6, unknown, NEAR);
@@ -98,13 +100,13 @@ class PromisesTest {
   @Test
   void aWaitCountsAgainstHealthUntilItsOwnGatewayWasLastAsked() {
     long second = 1_000_000_000L;
-    History history = trueWrites(UNRELATED);
+    RunHistory history = trueWrites(UNRELATED);
     watch(history, 1, result(6, NEAR, TIED), new Event.End(9 * second, ENDED, ID, "unsubscribed"));
-    history.healthy.add(new History.Healthy(URI.create("http://other"), 7 * second, 8 * second));
-    history.healthy.add(new History.Healthy(GATEWAY, 8 * second, 10 * second));
+    history.healthy.add(new RunHistory.Healthy(URI.create("http://other"), 7 * second, 8 * second));
+    history.healthy.add(new RunHistory.Healthy(GATEWAY, 8 * second, 10 * second));
     assertThat(ServicePromises.lagsWhileHealthy(history)).isEmpty();
 
-    history.healthy.add(new History.Healthy(GATEWAY, 3 * second, 4 * second));
+    history.healthy.add(new RunHistory.Healthy(GATEWAY, 3 * second, 4 * second));
 
     assertThat(ServicePromises.lagsWhileHealthy(history))
         .containsExactly(new ServicePromises.Wait(10 * ENDED + 1, 3 * second));
@@ -112,10 +114,10 @@ class PromisesTest {
 
   @Test
   void breaksAreListedOnceForEachSpell() {
-    History history = trueHistory();
+    RunHistory history = trueHistory();
     for (long nanos : new long[] {30_000_000_000L, LATER, 2 * LATER}) {
       history.streams.add(
-          new History.Stream(GATEWAY, List.of(ID), NOW, nanos, 1, 0, List.of(), true));
+          new RunHistory.Stream(GATEWAY, List.of(ID), NOW, nanos, 1, 0, List.of(), true));
     }
     assertThat(Promises.breaks(history).get(GATEWAY))
         .containsExactly(history.timeOfDay(LATER), history.timeOfDay(30_000_000_000L));
@@ -123,8 +125,8 @@ class PromisesTest {
 
   @TestFactory
   Stream<DynamicTest> plantedViolationsOfWritesAreCaught() {
-    Write other = match(9, 0, "other", 0).post();
-    Write another = match(10, 0, "another", 0).post();
+    ClientWrite other = match(9, 0, "other", 0).post();
+    ClientWrite another = match(10, 0, "another", 0).post();
     return Stream.of(
         caught(
             "a hole in the feed",
@@ -193,24 +195,24 @@ class PromisesTest {
   Stream<DynamicTest> plantedWrongResultsAreCaught() {
     Match reworded = match(4, -179, "bike", NEAR.meters());
     Match misplaced = new Match(NEAR.post(), 4, NEAR.meters() + 0.1);
-    var otherK = new Write.Subscribe("", ECHO.location(), ECHO.keywords(), 3);
-    var twin = new Write.Subscribe("twin", ECHO.location(), ECHO.keywords(), 2);
+    var otherK = new ClientWrite.Subscribe("", ECHO.location(), ECHO.keywords(), 3);
+    var twin = new ClientWrite.Subscribe("twin", ECHO.location(), ECHO.keywords(), 2);
     return Stream.of(
         caught("a result before its subscribe", RESULTS_ARE_EXACT, h -> read(h, 1, 1)),
         caught(
             "another since",
             RESULTS_ARE_EXACT,
-            h -> h.reads.add(new History.Read(ID, NOW, 1, 1, ECHO, result(3, FAR)))),
+            h -> h.reads.add(new RunHistory.Read(ID, NOW, 1, 1, ECHO, result(3, FAR)))),
         caught(
             "another k",
             RESULTS_ARE_EXACT,
-            h -> h.reads.add(new History.Read(ID, NOW, 1, 2, otherK, result(3, FAR)))),
+            h -> h.reads.add(new RunHistory.Read(ID, NOW, 1, 2, otherK, result(3, FAR)))),
         caught(
             "another subscription's result",
             RESULTS_ARE_EXACT,
             h -> {
               h.acks.add(new Ack(twin, LATER, LATER, 9, "t", 9, false));
-              h.reads.add(new History.Read("t", NOW, 1, 9, ECHO, result(3, FAR)));
+              h.reads.add(new RunHistory.Read("t", NOW, 1, 9, ECHO, result(3, FAR)));
             }),
         caught("a missed post", RESULTS_ARE_EXACT, h -> read(h, 1, 4, FAR)),
         caught("a post from the future", RESULTS_ARE_EXACT, h -> read(h, 1, 3, NEAR, FAR)),
@@ -244,13 +246,13 @@ class PromisesTest {
   })
   void aWrongPhraseAndAMissedOneAreCaught(String text, String keyword, boolean mentions) {
     List<String> keywords = keyword.isEmpty() ? List.of() : List.of(keyword);
-    var post = new Match(new Write.Post("p6", ECHO.location(), text, keywords, 0), 6, 0);
+    var post = new Match(new ClientWrite.Post("p6", ECHO.location(), text, keywords, 0), 6, 0);
     assertThat(isExact(post, post, NEAR)).as("with the post").isEqualTo(mentions);
     assertThat(isExact(post, NEAR, TIED)).as("without it").isEqualTo(!mentions);
   }
 
   private static boolean isExact(Match lastPost, Match... result) {
-    History history = trueWrites(lastPost);
+    RunHistory history = trueWrites(lastPost);
     read(history, DEFAULT_FLOOR, 6, result);
     return !Promises.judge(history, List.of(RESULTS_ARE_EXACT)).getFirst().broken();
   }
@@ -277,7 +279,7 @@ class PromisesTest {
         caught(
             "gone too soon",
             SUBSCRIPTIONS_END_WHEN_ASKED,
-            h -> h.gone.add(new History.Gone(ID, NOW))),
+            h -> h.gone.add(new RunHistory.Gone(ID, NOW))),
         caught("read when gone", SUBSCRIPTIONS_END_WHEN_ASKED, h -> read(h, 1, ENDED, NEAR, TIED)),
         caught("an event after the end", SUBSCRIPTIONS_END_WHEN_ASKED, h -> watch(h, 1, end, last)),
         caught(
@@ -297,23 +299,24 @@ class PromisesTest {
             RESULTS_ARE_FRESH,
             h ->
                 h.streams.add(
-                    new History.Stream(
+                    new RunHistory.Stream(
                         GATEWAY, List.of(ID), NOW, 2_100_000_000L, 1, 0, List.of(last), false))),
         caught(
             "a wait of 2.1 s that a new connection ended",
             RESULTS_ARE_FRESH,
             h ->
-                h.silences.add(new History.Silence(GATEWAY, NOW, 6, LATER, 2_100_000_000L, false))),
+                h.silences.add(
+                    new RunHistory.Silence(GATEWAY, NOW, 6, LATER, 2_100_000_000L, false))),
         caught(
             "a healthy gateway's silent stream",
             ANSWERS_ARE_AS_DOCUMENTED,
-            h -> h.silences.add(new History.Silence(GATEWAY, NOW, 6, LATER, LATER, true))),
+            h -> h.silences.add(new RunHistory.Silence(GATEWAY, NOW, 6, LATER, LATER, true))),
         caught(
             "a broken stream",
             SERVICE_IS_UNINTERRUPTED,
             h ->
                 h.streams.add(
-                    new History.Stream(
+                    new RunHistory.Stream(
                         GATEWAY, List.of(ID), NOW, LATER, 1, 0, List.of(last), true))));
   }
 
@@ -339,45 +342,45 @@ class PromisesTest {
         caught(
             "a part that stops",
             all,
-            h -> h.changes.add(new History.Changes(1, 0, List.of(progress(6))))));
+            h -> h.changes.add(new RunHistory.Changes(1, 0, List.of(progress(6))))));
   }
 
-  private static void follow(History history, long after, Event... events) {
-    history.changes.add(new History.Changes(0, after, List.of(events)));
+  private static void follow(RunHistory history, long after, Event... events) {
+    history.changes.add(new RunHistory.Changes(0, after, List.of(events)));
   }
 
-  private static DynamicTest caught(String name, Promises promise, Consumer<History> plant) {
+  private static DynamicTest caught(String name, Promises promise, Consumer<RunHistory> plant) {
     return DynamicTest.dynamicTest(
         name,
         () -> {
-          History history = trueHistory();
+          RunHistory history = trueHistory();
           plant.accept(history);
           assertThat(Promises.judge(history, List.of(promise)).getFirst().broken()).isTrue();
         });
   }
 
-  private static History trueWrites(Match lastPost) {
-    History history = new History();
+  private static RunHistory trueWrites(Match lastPost) {
+    RunHistory history = new RunHistory();
     List<Stored> feed = new ArrayList<>();
     feed.add(stored(EARLY));
     feed.add(new Stored(2, ID, SUBSCRIBE));
     Stream.of(FAR, NEAR, TIED, lastPost).map(PromisesTest::stored).forEach(feed::add);
-    feed.add(new Stored(ENDED, ID, new Write.Unsubscribe(ID)));
+    feed.add(new Stored(ENDED, ID, new ClientWrite.Unsubscribe(ID)));
     for (Stored stored : feed) {
       long n = stored.position();
       history.acks.add(new Ack(stored.write(), 10 * n, 10 * n + 1, n, stored.id(), n, false));
     }
     history.acks.add(new Ack(NEAR.post(), LATER, LATER, 8, "p4", 4, true));
     history.conflicts.add(409);
-    history.feed.add(new History.FeedPage(0, Long.MAX_VALUE, feed));
+    history.feed.add(new RunHistory.FeedPage(0, Long.MAX_VALUE, feed));
     return history;
   }
 
-  private static History trueHistory() {
-    History history = trueWrites(UNRELATED);
+  private static RunHistory trueHistory() {
+    RunHistory history = trueWrites(UNRELATED);
     read(history, 2, 4, NEAR, FAR);
     read(history, DEFAULT_FLOOR, 6, NEAR, TIED);
-    history.gone.add(new History.Gone(ID, LATER));
+    history.gone.add(new RunHistory.Gone(ID, LATER));
     watch(
         history,
         3,
@@ -387,7 +390,7 @@ class PromisesTest {
         progress(6),
         new Event.End(LATER, ENDED, ID, "unsubscribed"));
     history.streams.add(
-        new History.Stream(
+        new RunHistory.Stream(
             GATEWAY, List.of(ID), NOW, LATER, 4, 4, List.of(result(5, NEAR, TIED)), false));
     follow(history, 0, delta(4, List.of(4L, 3L), NEAR, FAR), progress(4));
     follow(history, 4, delta(5, List.of(4L, 5L), TIED), new Event.Progress(LATER, ENDED));
@@ -395,7 +398,8 @@ class PromisesTest {
   }
 
   private static Match match(long position, double lon, String text, double meters) {
-    var post = new Write.Post("p" + position, Location.ofDegrees(0, lon), text, List.of(), 0);
+    var post =
+        new ClientWrite.Post("p" + position, GridPoint.ofDegrees(0, lon), text, List.of(), 0);
     return new Match(post, position, meters);
   }
 
@@ -403,22 +407,22 @@ class PromisesTest {
     return new Stored(match.position(), match.post().id(), match.post());
   }
 
-  private static void read(History history, long floor, long position, Match... matches) {
-    history.reads.add(new History.Read(ID, NOW, floor, 2, ECHO, result(position, matches)));
+  private static void read(RunHistory history, long floor, long position, Match... matches) {
+    history.reads.add(new RunHistory.Read(ID, NOW, floor, 2, ECHO, result(position, matches)));
   }
 
-  private static void watch(History history, long floor, Event... events) {
+  private static void watch(RunHistory history, long floor, Event... events) {
     history.streams.add(
-        new History.Stream(GATEWAY, List.of(ID), NOW, LATER, floor, 0, List.of(events), false));
+        new RunHistory.Stream(GATEWAY, List.of(ID), NOW, LATER, floor, 0, List.of(events), false));
   }
 
   private static boolean keepsResults(long knownAt, Event... events) {
     return keepsResults(trueHistory(), knownAt, events);
   }
 
-  private static boolean keepsResults(History history, long knownAt, Event... events) {
+  private static boolean keepsResults(RunHistory history, long knownAt, Event... events) {
     history.streams.add(
-        new History.Stream(
+        new RunHistory.Stream(
             GATEWAY, List.of(ID), NOW, LATER, knownAt, knownAt, List.of(events), false));
     return Promises.judge(history, List.of(Promises.values())).stream().noneMatch(Verdict::broken);
   }

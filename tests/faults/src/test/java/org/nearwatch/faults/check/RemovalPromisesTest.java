@@ -12,18 +12,18 @@ import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.nearwatch.faults.history.ClientWrite;
 import org.nearwatch.faults.history.Event;
 import org.nearwatch.faults.history.Event.Match;
-import org.nearwatch.faults.history.History;
-import org.nearwatch.faults.history.History.Removal;
-import org.nearwatch.faults.history.Location;
-import org.nearwatch.faults.history.Write;
+import org.nearwatch.faults.history.GridPoint;
+import org.nearwatch.faults.history.RunHistory;
+import org.nearwatch.faults.history.RunHistory.Removal;
 
 /** A history of posts that leave, with planted violations. Position n is written at 10n ns. */
 class RemovalPromisesTest {
   private static final String ID = "s";
-  private static final Write.Subscribe SUBSCRIBE =
-      new Write.Subscribe("", Location.ofDegrees(0, 0), List.of("bike"), 1, true);
+  private static final ClientWrite.Subscribe SUBSCRIBE =
+      new ClientWrite.Subscribe("", GridPoint.ofDegrees(0, 0), List.of("bike"), 1, true);
   private static final Match FAR = match("far", 1, 2, 222_390.2);
   private static final Match NEAR = match("near", 3, 1, 111_195.1);
   private static final Match EDITED = match("near", 6, 0, 0);
@@ -84,10 +84,10 @@ class RemovalPromisesTest {
 
   @Test
   void aResumeOwesAResultThatHasComeBackSinceItsClientMayHoldTheOneInBetween() {
-    History history = history(Instant.EPOCH, REPLACED, WITHDRAWN, EXPIRED);
+    RunHistory history = history(Instant.EPOCH, REPLACED, WITHDRAWN, EXPIRED);
     List<Event> events = List.of(new Event.Progress(200, 9));
     history.streams.add(
-        new History.Stream(
+        new RunHistory.Stream(
             URI.create("http://gateway"), List.of(ID), 200, 300, 4, 2, events, false));
 
     assertThat(keeps(history, Promises.PROGRESS_HIDES_NO_CHANGE)).isFalse();
@@ -95,11 +95,11 @@ class RemovalPromisesTest {
 
   /** For a client that has been sent only the first result. */
   private static boolean mayProgress(long... positions) {
-    History history = history(Instant.EPOCH, REPLACED, WITHDRAWN, EXPIRED);
+    RunHistory history = history(Instant.EPOCH, REPLACED, WITHDRAWN, EXPIRED);
     List<Event> events = new ArrayList<>(List.of(new Event.Result(200, 2, ID, List.of(FAR))));
     LongStream.of(positions).forEach(at -> events.add(new Event.Progress(200, at)));
     history.streams.add(
-        new History.Stream(
+        new RunHistory.Stream(
             URI.create("http://gateway"), List.of(ID), 200, 300, 1, 0, events, false));
     return keeps(history, Promises.PROGRESS_HIDES_NO_CHANGE);
   }
@@ -109,11 +109,11 @@ class RemovalPromisesTest {
   }
 
   private static boolean mayFind(long nanos, Match found) {
-    History history = history(Instant.EPOCH, REPLACED, WITHDRAWN, EXPIRED);
+    RunHistory history = history(Instant.EPOCH, REPLACED, WITHDRAWN, EXPIRED);
     history.lookups.add(
         found == null
-            ? new History.Lookup("near", nanos, nanos, 0, null)
-            : new History.Lookup("near", nanos, nanos, found.position(), found.post()));
+            ? new RunHistory.Lookup("near", nanos, nanos, 0, null)
+            : new RunHistory.Lookup("near", nanos, nanos, found.position(), found.post()));
     return keeps(history, RESULTS_ARE_EXACT);
   }
 
@@ -122,43 +122,43 @@ class RemovalPromisesTest {
   }
 
   private static boolean mayNotify(Event... events) {
-    History history = shown(2, FAR);
-    history.changes.add(new History.Changes(0, 7, List.of(events)));
+    RunHistory history = shown(2, FAR);
+    history.changes.add(new RunHistory.Changes(0, 7, List.of(events)));
     return keeps(history, ALL_CHANGES_MISS_NOTHING);
   }
 
-  private static boolean keeps(History history, Promises promise) {
+  private static boolean keeps(RunHistory history, Promises promise) {
     return !Promises.judge(history, List.of(promise)).getFirst().broken();
   }
 
-  private static History shown(long position, Match... matches) {
-    History history = history(Instant.EPOCH, REPLACED, WITHDRAWN, EXPIRED);
+  private static RunHistory shown(long position, Match... matches) {
+    RunHistory history = history(Instant.EPOCH, REPLACED, WITHDRAWN, EXPIRED);
     var result = new Event.Result(200, position, ID, List.of(matches));
-    history.reads.add(new History.Read(ID, 200, 1, 2, SUBSCRIBE, result));
+    history.reads.add(new RunHistory.Read(ID, 200, 1, 2, SUBSCRIBE, result));
     return history;
   }
 
-  private static History history(Instant expiry, Removal... removals) {
-    History history = new History();
-    Write edit = new Write.Put("c", EDITED.post(), null);
-    Write withdrawal = new Write.Withdraw("d", "near");
-    acknowledge(history, 1, "far", new Write.Put("a", FAR.post(), expiry));
+  private static RunHistory history(Instant expiry, Removal... removals) {
+    RunHistory history = new RunHistory();
+    ClientWrite edit = new ClientWrite.Put("c", EDITED.post(), null);
+    ClientWrite withdrawal = new ClientWrite.Withdraw("d", "near");
+    acknowledge(history, 1, "far", new ClientWrite.Put("a", FAR.post(), expiry));
     acknowledge(history, 2, ID, SUBSCRIBE);
-    acknowledge(history, 3, "near", new Write.Put("b", NEAR.post(), null));
+    acknowledge(history, 3, "near", new ClientWrite.Put("b", NEAR.post(), null));
     acknowledge(history, 6, "near", edit);
     acknowledge(history, 9, "near", withdrawal);
-    acknowledge(history, 11, "far", new Write.Withdraw("e", "far"));
+    acknowledge(history, 11, "far", new ClientWrite.Withdraw("e", "far"));
     Stream.of(edit, withdrawal).forEach(history.removers::add);
     history.removals.addAll(List.of(removals));
     return history;
   }
 
-  private static void acknowledge(History history, long n, String id, Write write) {
-    history.acks.add(new History.Ack(write, 10 * n, 10 * n + 1, n, id, n, false));
+  private static void acknowledge(RunHistory history, long n, String id, ClientWrite write) {
+    history.acks.add(new RunHistory.Ack(write, 10 * n, 10 * n + 1, n, id, n, false));
   }
 
   private static Match match(String id, long position, double lon, double meters) {
-    var post = new Write.Post(id, Location.ofDegrees(0, lon), "bike", List.of(), position);
+    var post = new ClientWrite.Post(id, GridPoint.ofDegrees(0, lon), "bike", List.of(), position);
     return new Match(post, position, meters);
   }
 }

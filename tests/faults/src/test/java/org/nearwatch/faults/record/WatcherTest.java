@@ -18,7 +18,7 @@ import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.faults.history.Event;
-import org.nearwatch.faults.history.History;
+import org.nearwatch.faults.history.RunHistory;
 
 /** Two scripted gateways. Whichever is asked first sends one event and then no more. */
 class WatcherTest {
@@ -31,7 +31,7 @@ class WatcherTest {
     UNHEALTHY_WITH_COMMENTS
   }
 
-  private final History history = new History();
+  private final RunHistory history = new RunHistory();
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final List<HttpServer> servers = new ArrayList<>();
   private final List<Integer> ports = new CopyOnWriteArrayList<>();
@@ -45,7 +45,7 @@ class WatcherTest {
 
   @Test
   void aDeadConnectionIsDroppedAndResumedOnTheOtherGateway() throws Exception {
-    History.Silence silence = watch(Trouble.CUT_OFF, Duration.ofSeconds(2));
+    RunHistory.Silence silence = watch(Trouble.CUT_OFF, Duration.ofSeconds(2));
     assertThat(silence.healthy()).isFalse();
     assertThat(waited(silence)).isGreaterThan(Duration.ofSeconds(2));
   }
@@ -62,27 +62,29 @@ class WatcherTest {
 
   @Test
   void commentsKeepAStreamForFourTimesAsLong() throws Exception {
-    History.Silence silence = watch(Trouble.UNHEALTHY_WITH_COMMENTS, Duration.ofSeconds(1));
+    RunHistory.Silence silence = watch(Trouble.UNHEALTHY_WITH_COMMENTS, Duration.ofSeconds(1));
     assertThat(silence.healthy()).isFalse();
     assertThat(waited(silence)).isGreaterThan(Duration.ofSeconds(4));
   }
 
-  private static Duration waited(History.Silence silence) {
+  private static Duration waited(RunHistory.Silence silence) {
     return Duration.ofNanos(silence.droppedNanos() - silence.openedNanos());
   }
 
-  private History.Silence watch(Trouble trouble, Duration silence) throws Exception {
+  private RunHistory.Silence watch(Trouble trouble, Duration silence) throws Exception {
     long seen = trouble == Trouble.CUT_OFF_EARLY ? 1 : 5;
-    try (var gateways = new Gateways(List.of(serve(trouble), serve(trouble)), null, null)) {
+    try (var gateways = new RandomGateways(List.of(serve(trouble), serve(trouble)), null, null)) {
       List<Event> events =
-          new Watcher(gateways, history, new Json(), silence, () -> false)
+          new Watcher(gateways, history, new ApiJson(), silence, () -> false)
               .watch(Watcher.Kind.LASTING, List.of("s"), 1, Duration.ofMinutes(1));
       assertThat(events).extracting(Event::position).containsExactly(5L, 9L);
       assertThat(ports).hasSize(2).doesNotHaveDuplicates();
       assertThat(requests.getLast()).contains("\"min_position\":" + seen);
-      assertThat(history.streams).extracting(History.Stream::broken).containsExactly(true, false);
+      assertThat(history.streams)
+          .extracting(RunHistory.Stream::broken)
+          .containsExactly(true, false);
       assertThat(history.silences).hasSize(1);
-      History.Silence noted = history.silences.iterator().next();
+      RunHistory.Silence noted = history.silences.iterator().next();
       assertThat(noted.position()).isEqualTo(seen);
       Event news =
           events.stream().filter(event -> event.position() > seen).findFirst().orElseThrow();

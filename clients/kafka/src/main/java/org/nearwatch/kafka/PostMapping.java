@@ -1,0 +1,115 @@
+package org.nearwatch.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.Date;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.errors.DataException;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.client.Json;
+
+/**
+ * Makes a post of a record's value, whichever converter has read it. A post is public, so a field
+ * that neither the API nor a setting names is left out. What cannot be a post or an id gets a
+ * {@link DataException}.
+ */
+record PostMapping(List<String> text, List<String> attributes, List<String> data) {
+  private static final List<String> AS_THEY_ARE =
+      List.of("lat", "lon", "keywords", "attributes", "expires_at", "data");
+
+  /** A key is a text or a whole number, or a row with one such field, as a database's key is. */
+  static String idOf(@Nullable Object key) {
+    JsonNode id = key instanceof byte[] bytes ? TextNode.valueOf(decoded(bytes)) : tree(key);
+    id = id.isObject() && id.size() == 1 ? id.elements().next() : id;
+    if (!id.isTextual() && !id.isIntegralNumber()) {
+      throw new DataException(
+          "the key must be a post's id, as a text or a whole number, got " + id);
+    }
+    return id.asText();
+  }
+
+  ObjectNode postOf(Object value) {
+    JsonNode row =
+        value instanceof byte[] bytes
+            ? parsed(decoded(bytes))
+            : value instanceof String json ? parsed(json) : tree(value);
+    if (!row.isObject()) {
+      throw new DataException(
+          "the value must be an object with a post's fields, got " + row.getNodeType());
+    }
+    ObjectNode post = Json.MAPPER.createObjectNode();
+    AS_THEY_ARE.stream().filter(row::hasNonNull).forEach(name -> post.set(name, row.get(name)));
+    var lines = new StringJoiner("\n");
+    for (String name : text) {
+      if (row.path(name).isContainerNode()) {
+        throw new DataException(name + " must be a text, got " + row.get(name).getNodeType());
+      } else if (row.hasNonNull(name)) {
+        post.put("text", lines.add(row.get(name).asText()).toString());
+      }
+    }
+    gather(row, attributes, post, "attributes");
+    gather(row, data, post, "data");
+    if (post.get("attributes") instanceof ObjectNode given) {
+      given.removeNulls();
+    }
+    return post;
+  }
+
+  private static void gather(JsonNode row, List<String> names, ObjectNode post, String field) {
+    for (String name : names) {
+      if (post.has(field) && !post.get(field).isObject()) {
+        throw new DataException(field + " must be an object, so that " + name + " can go into it");
+      } else if (row.hasNonNull(name)) {
+        post.withObjectProperty(field).set(name, row.get(name));
+      }
+    }
+  }
+
+  private static JsonNode tree(@Nullable Object value) {
+    if (value instanceof Struct struct) {
+      ObjectNode object = Json.MAPPER.createObjectNode();
+      struct
+          .schema()
+          .fields()
+          .forEach(field -> object.set(field.name(), tree(struct.getWithoutDefault(field.name()))));
+      return object;
+    } else if (value instanceof Map<?, ?> map) {
+      ObjectNode object = Json.MAPPER.createObjectNode();
+      map.forEach((name, member) -> object.set(String.valueOf(name), tree(member)));
+      return object;
+    } else if (value instanceof List<?> list) {
+      ArrayNode array = Json.MAPPER.createArrayNode();
+      list.forEach(element -> array.add(tree(element)));
+      return array;
+    } else if (value instanceof Date time) {
+      return TextNode.valueOf(time.toInstant().toString());
+    }
+    return Json.MAPPER.valueToTree(value);
+  }
+
+  private static JsonNode parsed(String json) {
+    try {
+      return Json.parse(json, Json::tree);
+    } catch (IOException e) {
+      throw new DataException("the value is not JSON; is value.converter the right one?", e);
+    }
+  }
+
+  private static String decoded(byte[] bytes) {
+    try {
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+    } catch (CharacterCodingException e) {
+      throw new DataException("the record is not UTF-8; are the converters the right ones?", e);
+    }
+  }
+}

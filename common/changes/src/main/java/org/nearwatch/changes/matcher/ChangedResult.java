@@ -1,0 +1,83 @@
+package org.nearwatch.changes.matcher;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.engine.RankedMatch;
+import org.nearwatch.engine.Trail;
+
+/**
+ * A result that has changed.
+ *
+ * @param added a bit for each rank whose match the reader lacks
+ * @param movedUp a bit for each of those that did not enter when it was posted
+ * @param shards by rank, each {@link RankedMatch#shard}; null if no post of it can have come by a
+ *     fill
+ */
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
+record ChangedResult(
+    SubscriptionKey key,
+    byte[] owner,
+    long[] order,
+    int added,
+    int movedUp,
+    int @Nullable [] shards) {
+
+  /** Of a result whose posts never leave, for a reader that has it as of a position. */
+  static ChangedResult ofPosts(SubscriptionKey key, byte[] owner, long[] order, long after) {
+    int added = 0;
+    for (int rank = 0; rank < order.length; rank++) {
+      added |= order[rank] > after ? 1 << rank : 0;
+    }
+    return new ChangedResult(key, owner, order, added, 0, null);
+  }
+
+  /**
+   * Of one whose posts come and go. A wait hides whether a post entered when it was posted, and an
+   * alert must not be lost, so then it did unless the reader has had a whole result since.
+   *
+   * <p>Progress may have passed over a newcomer that takes existing posts. So if none of its
+   * matches is as old as the reader's position, the reader may have had no result of it at all.
+   */
+  static ChangedResult ofMatches(
+      SubscriptionKey key,
+      byte[] owner,
+      boolean takesExisting,
+      List<RankedMatch> matches,
+      long after) {
+    long[] order = new long[matches.size()];
+    int[] shards = new int[order.length];
+    int added = 0;
+    for (int rank = 0; rank < order.length; rank++) {
+      order[rank] = matches.get(rank).post();
+      shards[rank] = matches.get(rank).shard();
+      added |= matches.get(rank).entered() > after ? 1 << rank : 0;
+    }
+    boolean mayBeFirst = takesExisting && Integer.bitCount(added) == order.length;
+    long hiddenAfter = mayBeFirst ? key.position() : Math.max(key.position(), after);
+    int movedUp = 0;
+    for (int rank = 0; rank < order.length; rank++) {
+      RankedMatch match = matches.get(rank);
+      boolean asPosted =
+          match.waited() ? match.post() > hiddenAfter : match.entered() == match.post();
+      movedUp |= asPosted ? 0 : 1 << rank;
+    }
+    return new ChangedResult(key, owner, order, added, movedUp & added, shards);
+  }
+
+  long hash() {
+    return Trail.hash(Trail.tag(key.position()));
+  }
+
+  boolean isAdded(int rank) {
+    return (added >>> rank & 1) != 0;
+  }
+
+  boolean hasMovedUp(int rank) {
+    return (movedUp >>> rank & 1) != 0;
+  }
+
+  int shard(int rank) {
+    return shards == null ? RankedMatch.NO_SHARD : shards[rank];
+  }
+}

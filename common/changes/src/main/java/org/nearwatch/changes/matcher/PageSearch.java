@@ -1,0 +1,305 @@
+package org.nearwatch.changes.matcher;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import org.nearwatch.changes.protocol.PageQuestion;
+import org.nearwatch.changes.protocol.Part;
+import org.nearwatch.changes.protocol.Waits;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.engine.DatedResult;
+import org.nearwatch.engine.Engine;
+import org.nearwatch.engine.SubscriptionView;
+import org.nearwatch.engine.Trail;
+
+/**
+ * Finds the results for one page, as they were at the question's position. It looks at those that
+ * the history names, or at all if the history is too short, and undoes what came later. One that
+ * was short then is left out, and counted among the page's {@link Waits}.
+ */
+final class PageSearch {
+  /** The subscriptions that a page looks at, on average: a tenth of a millisecond. */
+  private static final int CANDIDATES = 512;
+
+  /** Their cache misses overlap. */
+  private static final int BATCH = 64;
+
+  /** A guess between the usual one and the 20 of a catch-up, so that a batch seldom overshoots. */
+  private static final int MATCHES_A_CHANGE = 4;
+
+  private static final byte[] NO_OWNER = {};
+
+  /** All the changes whose hashes are below {@code nextHash}, by hash. */
+  record Found(List<ChangedResult> changes, long nextHash, Waits waits) {}
+
+  private final PageQuestion question;
+  private final List<ChangedResult> changes = new ArrayList<>();
+
+  /** By tag: the posts that were in its result and have left since, nearest first. */
+  private final Long2ObjectMap<LongArrayList> left = new Long2ObjectOpenHashMap<>();
+
+  /** By subscription: what undoes the later steps, if it has spares or has departed. */
+  private final Long2ObjectMap<List<Trail.Past>> pasts = new Long2ObjectOpenHashMap<>();
+
+  /** Whether a subscription may have been left out of the last answers, for being short. */
+  private LongPredicate hasWaited = _ -> true;
+
+  /** By hash: those that have unsubscribed since. */
+  private final Long2ObjectMap<List<SubscriptionKey>> departed = new Long2ObjectOpenHashMap<>();
+
+  private final long[] order = new long[Records.MAX_K];
+  private Waits waits = Waits.NONE;
+
+  /** How many are looked at besides those that have changed: the departed, and the short. */
+  private long others;
+
+  private long toHash;
+  private int matches;
+
+  private PageSearch(PageQuestion question) {
+    this.question = question;
+  }
+
+  /**
+   * The history must {@link CopyHistory#knows know} the question's position.
+   *
+   * @param wanted it ends soon after this many new matches
+   */
+  static Found run(Engine engine, CopyHistory history, PageQuestion question, int wanted) {
+    PageSearch search = new PageSearch(question);
+    List<CopyHistory.Step> later = history.backTo(question.at());
+    IntArrayList hashes;
+    search.others =
+        engine.shortCount()
+            + later.stream().mapToLong(step -> step.trail().departed().size()).sum();
+    if (question.after() >= history.since()) {
+      List<CopyHistory.Step> steps = history.after(question.after());
+      List<CopyHistory.Step> earlier = steps.subList(later.size(), steps.size());
+      hashes = search.candidates(engine, earlier);
+      // A step does not tell of a wait that began and ended within it.
+      if (question.owedAfter() < question.after() && history.knows(question.after())) {
+        search.noteEndedWaits(earlier);
+      }
+      engine.forEachShortHash(question.fromHash(), search.toHash, hashes::add);
+    } else {
+      hashes = search.everyone(engine);
+    }
+    for (CopyHistory.Step step : later) {
+      search.noteLeavers(step);
+      search.notePasts(step, hashes);
+    }
+    search.departed.keySet().forEach((long hash) -> hashes.add((int) hash));
+    search.visit(engine, hashes, wanted);
+    search.changes.sort(Comparator.comparingLong(ChangedResult::hash));
+    return new Found(search.changes, search.toHash, search.waits);
+  }
+
+  private IntArrayList candidates(Engine engine, List<CopyHistory.Step> steps) {
+    long count = 0;
+    for (CopyHistory.Step step : steps) {
+      count += step.trail().entries().length / 2;
+    }
+    if (count > engine.size()) {
+      return everyone(engine);
+    }
+    IntArrayList hashes = startWith(count);
+    for (CopyHistory.Step step : steps) {
+      long[] entries = step.trail().entries();
+      for (int i = 0; i < entries.length; i += 2) {
+        if (isInRange(entries[i])) {
+          hashes.add((int) entries[i]);
+        }
+      }
+    }
+    return hashes;
+  }
+
+  private IntArrayList everyone(Engine engine) {
+    IntArrayList hashes = startWith(engine.size());
+    engine.forEachHash(question.fromHash(), toHash, hashes::add);
+    return hashes;
+  }
+
+  /** Sets the page's run of hashes, given how many candidates all hashes have. */
+  private IntArrayList startWith(long count) {
+    long width = Part.HASHES * CANDIDATES / Math.max(1, count + others);
+    toHash = Math.min(question.toHash(), question.fromHash() + width);
+    return new IntArrayList();
+  }
+
+  private boolean isInRange(long tag) {
+    return Long.compareUnsigned(Trail.hash(tag) - question.fromHash(), toHash - question.fromHash())
+        < 0;
+  }
+
+  private void noteLeavers(CopyHistory.Step step) {
+    long[] entries = step.trail().entries();
+    for (int i = entries.length - 2; i >= 0; i -= 2) {
+      long post = entries[i + 1];
+      if (isInRange(entries[i]) && post != 0 && post <= question.at()) {
+        left.computeIfAbsent(entries[i], _ -> new LongArrayList(2)).add(post);
+      }
+    }
+    for (SubscriptionKey key : step.trail().departed()) {
+      long tag = Trail.tag(key.position());
+      if (isInRange(tag)) {
+        departed.computeIfAbsent(Trail.hash(tag), _ -> new ArrayList<>(1)).add(key);
+      }
+    }
+  }
+
+  /** One that was short at the question's position is looked at, though it may not have changed. */
+  private void notePasts(CopyHistory.Step step, IntArrayList hashes) {
+    forEachPastInRange(
+        step,
+        past -> {
+          pasts.computeIfAbsent(past.subscription(), _ -> new ArrayList<>(2)).add(past);
+          if (endsAWait(past)) {
+            hashes.add((int) Trail.tag(past.subscription()));
+          }
+        });
+  }
+
+  private void noteEndedWaits(List<CopyHistory.Step> steps) {
+    LongSet waited = new LongOpenHashSet();
+    for (CopyHistory.Step step : steps) {
+      forEachPastInRange(
+          step,
+          past -> {
+            if (endsAWait(past)) {
+              waited.add(past.subscription());
+            }
+          });
+    }
+    hasWaited = waited::contains;
+  }
+
+  private static boolean endsAWait(Trail.Past past) {
+    return past instanceof Trail.Standing standing && standing.isShort();
+  }
+
+  private void forEachPastInRange(CopyHistory.Step step, Consumer<Trail.Past> visitor) {
+    long[] tags = step.pastTags();
+    for (int i = 0; i < tags.length; i++) {
+      if (isInRange(tags[i])) {
+        visitor.accept(step.trail().pasts().get(i));
+      }
+    }
+  }
+
+  private void visit(Engine engine, IntArrayList hashes, int wanted) {
+    long[] sorted = new long[hashes.size()];
+    Arrays.setAll(sorted, i -> Trail.hash(hashes.getInt(i)));
+    Arrays.sort(sorted);
+    int[] batch = new int[BATCH];
+    long last = -1;
+    for (int next = 0; next < sorted.length; ) {
+      if (matches >= wanted) {
+        toHash = last + 1;
+        return;
+      }
+      int count = 0;
+      int room = Math.min(BATCH, 1 + (wanted - matches) / MATCHES_A_CHANGE);
+      for (; count < room && next < sorted.length; next++) {
+        if (sorted[next] != last) {
+          last = sorted[next];
+          batch[count++] = (int) last;
+          departed.getOrDefault(last, List.of()).forEach(this::visitDeparted);
+        }
+      }
+      engine.forEachWithHash(batch, count, this::visit);
+    }
+  }
+
+  private void visit(SubscriptionView view) {
+    if (view.hasSpares()) {
+      // Most are unchanged, if the history is too short to say which.
+      if (view.isShort() || view.exactFrom() > question.after()) {
+        visitSpared(view.key(), view.owner(), view.takesExisting(), view.result());
+      }
+      return;
+    }
+    int count = 0;
+    for (int i = 0, filled = view.result(order); i < filled; i++) {
+      order[count] = order[i];
+      count += order[i] <= question.at() ? 1 : 0;
+    }
+    count = restore(view.position(), count);
+    if (hasNewPost(count)) {
+      addPosts(view.key(), view.owner(), count);
+    }
+  }
+
+  private void visitDeparted(SubscriptionKey key) {
+    var departure = new Trail.Departure(key.position(), 0, NO_OWNER, /* takesExisting= */ false);
+    boolean hadSpares = false;
+    for (Trail.Past past : pasts.getOrDefault(key.position(), List.of())) {
+      departure = past instanceof Trail.Departure its ? its : departure;
+      hadSpares |= past instanceof Trail.Standing;
+    }
+    if (hadSpares) {
+      visitSpared(key, departure.owner(), departure.takesExisting(), DatedResult.ENDED);
+      return;
+    }
+    int count = restore(key.position(), 0);
+    if (hasNewPost(count)) {
+      addPosts(key, departure.owner(), count);
+    }
+  }
+
+  private void visitSpared(
+      SubscriptionKey key, byte[] owner, boolean takesExisting, DatedResult now) {
+    long subscribe = key.position();
+    if (subscribe > question.at()) {
+      return;
+    }
+    DatedResult then = now.asOf(question.at(), pasts.getOrDefault(subscribe, List.of()));
+    if (then.isShort()) {
+      boolean isNewcomer = then.lostAt() == subscribe && then.matches().isEmpty();
+      long owedAfter = Math.max(question.owedAfter(), subscribe - 1);
+      waits = waits.and(new Waits(owedAfter, isNewcomer ? subscribe : 0));
+    } else if (then.changedAt() > question.after()) {
+      boolean isOwed = then.lostAt() > question.after() && hasWaited.test(subscribe);
+      long after = isOwed ? question.owedAfter() : question.after();
+      add(ChangedResult.ofMatches(key, owner, takesExisting, then.matches(), after));
+    }
+  }
+
+  /** Puts the posts that have left behind the {@code count} that remain. */
+  private int restore(long subscription, int count) {
+    LongArrayList posts = left.get(Trail.tag(subscription));
+    if (posts == null) {
+      return count;
+    }
+    posts.getElements(0, order, count, posts.size());
+    return count + posts.size();
+  }
+
+  private boolean hasNewPost(int count) {
+    for (int i = 0; i < count; i++) {
+      if (order[i] > question.after()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void addPosts(SubscriptionKey key, byte[] owner, int count) {
+    add(ChangedResult.ofPosts(key, owner, Arrays.copyOf(order, count), question.after()));
+  }
+
+  private void add(ChangedResult change) {
+    changes.add(change);
+    matches += Math.max(1, Integer.bitCount(change.added()));
+  }
+}

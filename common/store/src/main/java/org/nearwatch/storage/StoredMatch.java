@@ -1,0 +1,73 @@
+package org.nearwatch.storage;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.record.PostFacts;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Where;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+
+/**
+ * A live post that answers a {@link Question}. Matches are ordered by rank, and then by position.
+ *
+ * @param rank by {@code Sphere.rank}, from the question's pin
+ * @param attributes a whole array; null if they were not asked for, or are long
+ */
+public record StoredMatch(
+    double rank, long position, int latE7, int lonE7, int shard, @Nullable ByteBuffer attributes)
+    implements Comparable<StoredMatch> {
+  /** So that the longest answer fits in a message. */
+  private static final int MOST_ATTRIBUTE_BYTES = 400;
+
+  public StoredMatch(double rank, long position, int latE7, int lonE7, int shard) {
+    this(rank, position, latE7, lonE7, shard, null);
+  }
+
+  public static @Nullable ByteBuffer attributesOf(byte[] post) {
+    int from = PostFacts.attributesFrom(post, 0);
+    int to = Records.bodyFrom(post, 0);
+    return to - from > MOST_ATTRIBUTE_BYTES
+        ? null
+        : ByteBuffer.wrap(Arrays.copyOfRange(post, from, to));
+  }
+
+  @Override
+  public int compareTo(StoredMatch other) {
+    return rank != other.rank
+        ? Double.compare(rank, other.rank)
+        : Long.compare(position, other.position);
+  }
+
+  /** Null if it does not have the attributes that would tell. */
+  public @Nullable Boolean passes(byte[] where) {
+    if (attributes == null) {
+      return where.length == 0 ? true : null;
+    }
+    return Where.passes(
+        where,
+        0,
+        where.length,
+        attributes.array(),
+        attributes.arrayOffset(),
+        attributes.capacity());
+  }
+
+  public void write(WireWriter out) {
+    out.f64(rank).varint(position).i32(latE7).i32(lonE7).bool(attributes != null);
+    if (attributes != null) {
+      out.bytes(attributes.array(), attributes.arrayOffset(), attributes.capacity());
+    }
+  }
+
+  static StoredMatch read(int shard, WireReader in) {
+    return new StoredMatch(
+        in.f64(),
+        in.varlong(),
+        in.i32(),
+        in.i32(),
+        shard,
+        in.bool() ? ByteBuffer.wrap(in.bytes()) : null);
+  }
+}

@@ -1,0 +1,276 @@
+package org.nearwatch.gateway.share;
+
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongPredicate;
+import org.nearwatch.core.cluster.NodeStatus;
+
+/**
+ * Follows each piece that goes to the log until it is matched and billed, and keeps the accounts.
+ */
+final class ShareLedger {
+  /** A bill takes a report, a roster and a review to get here. */
+  private static final long BILLING_MILLIS = 1500;
+
+  private static final double RATE_MEMORY_MILLIS = 3000;
+
+  /** How long a quiet caller is remembered. */
+  static final long FORGET_MILLIS = 60_000;
+
+  /** A piece that is not matched by then may have been lost with the log's history. */
+  private static final long WRITE_OFF_MILLIS = 600_000;
+
+  /** A standstill this long says nothing of how fast writes are matched. */
+  private static final long STALL_MILLIS = 250;
+
+  /** Two seconds of single writes at the full rate, in about 15 MB. */
+  private static final int MOST_PIECES = 120_000;
+
+  /** Writes of one caller that go to the log together. */
+  static final class Piece {
+    private final Account account;
+    final double estimate;
+    private final int bytes;
+    private final long sentAtMillis;
+    private long first;
+    private long last;
+    private long matchedAtMillis;
+    private double billed;
+    private boolean isOpen;
+
+    private Piece(Account account, double estimate, int bytes, long sentAtMillis) {
+      this.account = account;
+      this.estimate = estimate;
+      this.bytes = bytes;
+      this.sentAtMillis = sentAtMillis;
+    }
+  }
+
+  /** The least lately used first. */
+  private final LinkedHashMap<Long, Account> accounts = new LinkedHashMap<>(16, 0.75f, true);
+
+  private final Set<Account> debtors = new LinkedHashSet<>();
+  private final Account everyone = new Account(1);
+  private final LinkedHashSet<Piece> unanswered = new LinkedHashSet<>();
+  private final ArrayDeque<Piece> unmatched = new ArrayDeque<>();
+  private final ArrayDeque<Piece> unbilled = new ArrayDeque<>();
+  private final NavigableMap<Long, Piece> byFirst = new TreeMap<>();
+  private double debt;
+  private double recentCost;
+  private double use;
+  private long billsReach;
+  private long billedThrough;
+  private long movedAtMillis;
+  private long stalledFromMillis;
+  private long stalledToMillis;
+  private long repricedAtMillis;
+
+  ShareLedger(long nowMillis) {
+    repricedAtMillis = nowMillis;
+  }
+
+  Account accountOf(Payer payer, long nowMillis) {
+    Account account = accounts.computeIfAbsent(payer.id(), _ -> new Account(everyone.price()));
+    account.seenAtMillis = nowMillis;
+    account.presentUntilMillis = nowMillis + payer.presentMillis();
+    return account;
+  }
+
+  /** As {@link NodeStatus#writer} has it. */
+  long writer(long nowMillis) {
+    long writer = NodeStatus.NO_WRITER;
+    for (Map.Entry<Long, Account> each : accounts.reversed().entrySet()) {
+      if (each.getValue().presentUntilMillis < nowMillis) {
+        break;
+      } else if (writer != NodeStatus.NO_WRITER) {
+        return NodeStatus.SEVERAL_WRITERS;
+      }
+      writer = each.getKey();
+    }
+    return writer;
+  }
+
+  Piece send(Account account, double estimate, int bytes, long nowMillis) {
+    movedAtMillis = debtors.isEmpty() ? nowMillis : movedAtMillis;
+    Piece piece = new Piece(account, estimate, bytes, nowMillis);
+    unanswered.add(piece);
+    debtors.add(account);
+    account.unmatchedPieces++;
+    account.unmatched += estimate;
+    account.sent += estimate;
+    account.unansweredBytes += bytes;
+    debt += estimate * account.price();
+    recentCost += estimate * account.price();
+    return piece;
+  }
+
+  /** Takes the positions that it has got. Both are 0 if it is known to have none. */
+  void answered(Piece piece, long first, long last) {
+    unanswered.remove(piece);
+    piece.account.unansweredBytes -= piece.bytes;
+    piece.first = first;
+    piece.last = last;
+    if (last == 0) {
+      writeOff(piece);
+    } else {
+      unmatched.add(piece);
+      byFirst.put(first, piece);
+    }
+  }
+
+  /** Ends the debt for the pieces whose last positions are matched. */
+  void advance(LongPredicate isMatched, double aimMillis, long nowMillis) {
+    while (!unmatched.isEmpty() && isMatched.test(unmatched.getFirst().last)) {
+      if (isStalled(nowMillis) && nowMillis - movedAtMillis >= standstillMillis(nowMillis)) {
+        stalledFromMillis = movedAtMillis;
+        stalledToMillis = nowMillis;
+      }
+      Piece piece = unmatched.removeFirst();
+      release(piece);
+      piece.account.onMatched(piece.estimate, aimMillis, nowMillis);
+      piece.matchedAtMillis = nowMillis;
+      unbilled.add(piece);
+      movedAtMillis = nowMillis;
+    }
+  }
+
+  private void release(Piece piece) {
+    Account account = piece.account;
+    account.unmatched -= piece.estimate;
+    debt -= piece.estimate * account.price();
+    if (--account.unmatchedPieces == 0) {
+      account.unmatched = 0;
+      debtors.remove(account);
+    }
+  }
+
+  private void writeOff(Piece piece) {
+    release(piece);
+    close(piece, /* complete= */ false);
+  }
+
+  private void open(Piece piece) {
+    if (!piece.isOpen) {
+      piece.isOpen = true;
+      piece.account.open(piece.estimate);
+      everyone.open(piece.estimate);
+    }
+  }
+
+  /** Notes that the bills cover the feed up to about a position. */
+  void billsReach(long position) {
+    if (position > billsReach) {
+      byFirst.subMap(billsReach, false, position, true).values().forEach(this::open);
+      billsReach = position;
+    }
+  }
+
+  private void close(Piece piece, boolean complete) {
+    open(piece);
+    byFirst.remove(piece.first, piece);
+    piece.account.close(piece.estimate, piece.billed, complete);
+    everyone.close(piece.estimate, piece.billed, complete);
+  }
+
+  /** Charges the caller who wrote at a position, if that was one of this gateway's. */
+  void charge(long position, double millis) {
+    Map.Entry<Long, Piece> entry = byFirst.floorEntry(position);
+    if (entry != null && position <= entry.getValue().last) {
+      entry.getValue().billed += millis;
+      entry.getValue().account.charge(millis);
+      everyone.charge(millis);
+    }
+  }
+
+  /** To be called once the newest bills have been charged. */
+  void reprice(long nowMillis) {
+    while (!unbilled.isEmpty() && (isOverfull() || isBilled(unbilled.getFirst(), nowMillis))) {
+      Piece piece = unbilled.removeFirst();
+      close(piece, isBilled(piece, nowMillis));
+      billedThrough = Math.max(billedThrough, piece.last);
+    }
+    while (!unmatched.isEmpty()
+        && (isOverfull() || nowMillis - unmatched.getFirst().sentAtMillis > WRITE_OFF_MILLIS)) {
+      writeOff(unmatched.removeFirst());
+    }
+    while (!accounts.isEmpty()
+        && (accounts.size() > MOST_PIECES
+            || nowMillis - accounts.firstEntry().getValue().seenAtMillis > FORGET_MILLIS)) {
+      accounts.pollFirstEntry();
+    }
+    double millis = (double) (nowMillis - repricedAtMillis);
+    repricedAtMillis = nowMillis;
+    // While nothing is matched nothing is learnt, and so nothing is forgotten.
+    double kept = unbilled.isEmpty() ? 1 : Account.MEMORY_MILLIS / (Account.MEMORY_MILLIS + millis);
+    everyone.reprice(1, kept);
+    recentCost = 0;
+    for (Account account : accounts.values()) {
+      account.reprice(everyone.price(), kept);
+      account.sent *= RATE_MEMORY_MILLIS / (RATE_MEMORY_MILLIS + millis);
+      recentCost += account.sent * account.price();
+    }
+    debt = debtors.stream().mapToDouble(Account::debt).sum();
+    if (!isStalled(nowMillis)) {
+      use =
+          unbilled.stream().mapToDouble(each -> each.estimate * each.account.price()).sum()
+              / BILLING_MILLIS;
+    }
+  }
+
+  private static boolean isBilled(Piece piece, long nowMillis) {
+    return nowMillis - piece.matchedAtMillis >= BILLING_MILLIS;
+  }
+
+  private boolean isOverfull() {
+    return unmatched.size() + unbilled.size() > MOST_PIECES;
+  }
+
+  Collection<Account> debtors() {
+    return debtors;
+  }
+
+  /** That of all callers. */
+  double debt() {
+    return debt;
+  }
+
+  /** The part of a node's time that all callers have lately got, at their present prices. */
+  double use() {
+    return use;
+  }
+
+  /** The part of a node's time that all callers have lately asked for. */
+  double demand() {
+    return recentCost / RATE_MEMORY_MILLIS;
+  }
+
+  /** A node that works at or before this position keeps nobody waiting. */
+  long billedThrough() {
+    return billedThrough;
+  }
+
+  /** The age of the oldest unmatched piece. */
+  long lagMillis(long nowMillis) {
+    long oldest = unmatched.isEmpty() ? nowMillis : unmatched.getFirst().sentAtMillis;
+    return nowMillis
+        - (unanswered.isEmpty() ? oldest : Math.min(oldest, unanswered.getFirst().sentAtMillis));
+  }
+
+  /** For how much of that nothing at all was matched, now or in the last stall. */
+  long standstillMillis(long nowMillis) {
+    long oldest = nowMillis - lagMillis(nowMillis);
+    return Math.max(
+        nowMillis - Math.max(oldest, movedAtMillis),
+        stalledToMillis - Math.max(oldest, stalledFromMillis));
+  }
+
+  private boolean isStalled(long nowMillis) {
+    return !debtors.isEmpty() && nowMillis - movedAtMillis >= STALL_MILLIS;
+  }
+}

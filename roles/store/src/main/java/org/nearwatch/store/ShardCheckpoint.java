@@ -1,0 +1,66 @@
+package org.nearwatch.store;
+
+import java.io.IOException;
+import org.nearwatch.core.io.Disk;
+import org.nearwatch.core.io.DiskFile;
+import org.nearwatch.core.wire.Format;
+import org.nearwatch.core.wire.MalformedException;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.replica.Frames;
+import org.nearwatch.replica.MarkFile;
+import org.nearwatch.replica.Space;
+import org.nearwatch.store.index.Image;
+
+/**
+ * A durable state of one shard: the result of the feed up to a position.
+ *
+ * @param checksum the feed's, at that position, which tells the history that it is of
+ * @param ancestry tells that too, once the log has leapt over the position. It is never changed
+ */
+record ShardCheckpoint(
+    int shard, long position, int checksum, LeapTrail trail, Ancestry ancestry, Image image) {
+  private static final Format FORMAT = new Format("nearwatch-shard", 1);
+
+  /** Of a copy that has crossed no leap. */
+  ShardCheckpoint(int shard, long position, int checksum, Image image) {
+    this(shard, position, checksum, LeapTrail.NONE, new Ancestry(), image);
+  }
+
+  static ShardCheckpoint atStart(int shard) {
+    return new ShardCheckpoint(shard, 0, 0, Image.EMPTY);
+  }
+
+  WireWriter write(WireWriter out) {
+    trail.write(out.varint(shard).varint(position).i32(checksum));
+    ancestry.write(out);
+    image.write(out);
+    return out;
+  }
+
+  static ShardCheckpoint read(int shard, WireReader in) {
+    if (in.varint() != shard) {
+      throw new MalformedException("a checkpoint is of another shard than " + shard);
+    }
+    return new ShardCheckpoint(
+        shard, in.varlong(), in.i32(), LeapTrail.read(in), Ancestry.read(in), Image.read(in));
+  }
+
+  /** Replaces the file, after making the names of its segments durable. It blocks. */
+  void save(Disk disk, String name) throws IOException {
+    disk.syncNames();
+    WireWriter frame = MarkFile.frame(FORMAT, write(new WireWriter()));
+    Space.write(disk, name, new byte[0], frame.array(), frame.size(), Space.Margin.NONE);
+  }
+
+  /** It blocks. */
+  static ShardCheckpoint load(int shard, Disk disk, String name) throws IOException {
+    try (DiskFile file = disk.open(name)) {
+      WireReader in = Frames.read(file, 0);
+      FORMAT.expect(in);
+      return read(shard, in);
+    } catch (MalformedException e) {
+      throw new IOException(name + " is damaged: " + e.getMessage(), e);
+    }
+  }
+}

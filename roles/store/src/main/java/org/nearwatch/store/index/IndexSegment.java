@@ -1,0 +1,225 @@
+package org.nearwatch.store.index;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.BitSet;
+import org.nearwatch.core.io.Disk;
+import org.nearwatch.core.io.DiskFile;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.wire.Format;
+import org.nearwatch.core.wire.WireReader;
+
+/**
+ * A run in a file. It is opened on any thread, and then confined to the loop, but for a {@link
+ * Walk}, which has cursors of its own.
+ *
+ * <pre>
+ *   each doc:  its record
+ *   each doc, a <em>row</em>:  offset of the record:4  lat:4  lon:4  position:8
+ *   where the records end:4
+ *   for each {@link Key}, a {@link KeyTable} of the docs that have one, by key and position
+ *   the {@link TermPostings}
+ *   the {@link CodeColumns}
+ *   format  time  docs  first and last position  offset of rows  tables  words  columns  boxes  ids
+ *       which docs are subscribes
+ *   the length of that last line:4
+ * </pre>
+ */
+final class IndexSegment extends Run {
+  static final Format FORMAT = new Format("nearwatch-segment", 1);
+
+  private static final int ROW_BYTES = 20;
+  private static final int PLACE = 4;
+  private static final int POSITION = 12;
+
+  final SegmentFile file;
+
+  /** The time of day at which it was begun. */
+  final long writtenAtMillis;
+
+  final BoxTree boxes;
+  final CodeColumns columns;
+  final TermPostings words;
+
+  private final DiskFile handle;
+  private final BlockInput in;
+
+  private final int size;
+  private final long firstPosition;
+  private final long lastPosition;
+  private final long rows;
+
+  private final KeyTable[] tables = new KeyTable[Key.ALL.size()];
+  private final IdFilter ids;
+  private final BitSet subscribes;
+
+  /** So many of the first entries in the table of expiries are known to be of removed docs. */
+  private int expiriesPassed;
+
+  private IndexSegment(SegmentFile file, DiskFile handle) throws IOException {
+    this.file = file;
+    this.handle = handle;
+    in = cursor();
+    long end = file.length() - Integer.BYTES;
+    int length = in.at(end).readInt();
+    WireReader footer = new WireReader(in.at(end - length).readBytes(length));
+    FORMAT.expect(footer);
+    writtenAtMillis = footer.i64();
+    size = footer.varint();
+    firstPosition = footer.varlong();
+    lastPosition = footer.varlong();
+    rows = footer.varlong();
+    for (int key = 0; key < tables.length; key++) {
+      tables[key] = KeyTable.read(footer);
+    }
+    words = TermPostings.read(size, footer);
+    columns = new CodeColumns(size, footer);
+    boxes = BoxTree.read(size, footer);
+    ids = new IdFilter(footer.longs());
+    subscribes = BitSet.valueOf(footer.longs());
+    states = States.allLive(size);
+  }
+
+  /** It blocks. All its docs are live at first. */
+  static IndexSegment open(Disk disk, SegmentFile file) throws IOException {
+    DiskFile handle = disk.open(file.name());
+    try {
+      return new IndexSegment(file, handle);
+    } catch (IOException e) {
+      handle.close();
+      throw e;
+    }
+  }
+
+  @Override
+  void release() {
+    try {
+      handle.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  int size() {
+    return size;
+  }
+
+  BlockInput cursor() {
+    return BlockInput.atRandom(file, handle);
+  }
+
+  /** Moves a cursor to a doc's latitude, longitude and position. */
+  BlockInput place(BlockInput cursor, int doc) {
+    return row(cursor, doc, PLACE);
+  }
+
+  private BlockInput row(BlockInput cursor, int doc, int offset) {
+    return cursor.at(rows + (long) ROW_BYTES * doc + offset);
+  }
+
+  @Override
+  long position(int doc) throws IOException {
+    return row(in, doc, POSITION).readLong();
+  }
+
+  @Override
+  byte[] record(int doc) throws IOException {
+    return record(in, in, doc);
+  }
+
+  /** The two cursors may be one. */
+  byte[] record(BlockInput forRows, BlockInput forRecords, int doc) throws IOException {
+    int offset = row(forRows, doc, 0).readInt();
+    int length = row(forRows, doc + 1, 0).readInt() - offset;
+    return forRecords.at(offset).readBytes(length);
+  }
+
+  @Override
+  byte kind(int doc) {
+    return subscribes.get(doc) ? Records.SUBSCRIBE : Records.POST;
+  }
+
+  @Override
+  int find(long position) throws IOException {
+    if (position < firstPosition || position > lastPosition) {
+      return -1;
+    }
+    KeyTable table = tables[Key.POSITION.ordinal()];
+    int entry = table.first(in, position);
+    return table.key(in, entry) == position ? table.value(in, entry) : -1;
+  }
+
+  @Override
+  void visit(Key key, long least, long after, long most, Visitor visitor) throws IOException {
+    if (key == Key.ID && !ids.mayHave(least)) {
+      return;
+    }
+    KeyTable table = tables[key.ordinal()];
+    while (key == Key.EXPIRY
+        && expiriesPassed < table.size()
+        && !states.isLive(table.value(in, expiriesPassed))) {
+      expiriesPassed++;
+    }
+    int low = Math.max(table.first(in, least), key == Key.EXPIRY ? expiriesPassed : 0);
+    for (int high = after > 0 ? table.size() : low; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (table.key(in, middle) == least && position(table.value(in, middle)) <= after) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    for (; low < table.size(); low++) {
+      long value = table.key(in, low);
+      if (value > most || !visitor.visit(value, table.value(in, low))) {
+        return;
+      }
+    }
+  }
+
+  @Override
+  long lastPosition() {
+    return lastPosition;
+  }
+
+  @Override
+  Pass pass(Disk disk) throws IOException {
+    DiskFile own = disk.open(file.name());
+    return new Pass() {
+      @Override
+      public Docs docs() {
+        BlockInput forRows = BlockInput.inBulk(file, own);
+        BlockInput forRecords = BlockInput.inBulk(file, own);
+        return new Docs() {
+          private int passed;
+
+          @Override
+          boolean next() throws IOException {
+            if (passed == size) {
+              return false;
+            }
+            record = record(forRows, forRecords, passed);
+            position = row(forRows, passed, POSITION).readLong();
+            return take(placeOf(record, 0), passed++);
+          }
+        };
+      }
+
+      @Override
+      public Sorted table(Key key) {
+        return tables[key.ordinal()].entries(BlockInput.inBulk(file, own));
+      }
+
+      @Override
+      public Sorted postings() {
+        return words.all(BlockInput.inBulk(file, own), BlockInput.inBulk(file, own));
+      }
+
+      @Override
+      public void close() throws IOException {
+        own.close();
+      }
+    };
+  }
+}
