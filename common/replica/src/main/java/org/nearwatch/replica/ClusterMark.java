@@ -22,6 +22,11 @@ import org.nearwatch.feed.ClusterKey;
  * commits that before any write and keeps it for good, also when it goes on without lost nodes. A
  * disk with no mark, as a crash just after the first start leaves it, or with a damaged one, is
  * taken to be from the cluster that it next meets.
+ *
+ * <pre>
+ * frame(format, SHA-256 of the secret, where the last restore leapt to:8, and until the first start
+ *       the backup's end, its number of shards and their lifetime)
+ * </pre>
  */
 public final class ClusterMark {
   private static final String FILE = "cluster";

@@ -12,6 +12,10 @@ import org.nearwatch.core.wire.WireWriter;
  * The file that tells a log node that its folder was restored from a backup, and is not to be
  * emptied. It holds an id, from which that of the new log is drawn, and no address. The first start
  * deletes it.
+ *
+ * <p>Ratis's own requests do not carry the cluster's name. But they name a peer, and a restored
+ * log's peers are named after its id, so two restores of one backup do not mix. Each node draws an
+ * id, and at the gate all take the least.
  */
 public final class Seed {
   public static final String FILE = "raft.seed";

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * And its own mark of what is synced stays high while a truncation waits for the disk, though other
  * entries have taken those indexes. So the syncing is done here, in the call with which Ratis lets
  * a state machine flush its own data first. Ratis then finds nothing left to do.
+ *
+ * <p>With the first batch of a segment, the folder and the previous segment are synced too. So is
+ * the folder after each change of term, vote or members.
  */
 final class Syncs implements StateMachine.DataApi {
   private record Waiter(long index, CompletableFuture<Void> synced) {}

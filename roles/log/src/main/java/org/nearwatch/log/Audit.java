@@ -13,6 +13,9 @@ import org.nearwatch.core.wire.WireWriter;
  * any tick or answer yet. A copy is no second witness, so such a fork must be found before it is
  * copied. A difference holds no write back: feeds from 0.1.0 may all three differ in their oldest
  * retry key, with no harm done.
+ *
+ * <p>If two nodes differ only here and the third has no state, that one may copy neither. An
+ * operator is then asked to stop one of the two until it has.
  */
 final class Audit {
   private static final Format SERVICE = new Format("feed-audits", 1);

@@ -18,6 +18,9 @@ import org.nearwatch.faults.record.ApiJson;
 
 /**
  * The stopped cluster of each release, made by {@link StoreCluster}, which every build must open.
+ *
+ * <p>Each has phrases in several scripts, splits by area, keyword and hash, a merge, a surge's
+ * lane, and writes that are newer than all checkpoints.
  */
 class StoredClusterIT {
   static final String LEDGER = "ledger.ndjson";

@@ -44,6 +44,9 @@ import org.slf4j.LoggerFactory;
  * has.
  *
  * <p>None of that holds where posts can leave, so a cluster with a store has no remnants.
+ *
+ * <p>A stray stays until every group has been whole and durable somewhere, and no group counts as
+ * lost before it has been read.
  */
 public final class Remnants {
   private static final Logger LOG = LoggerFactory.getLogger(Remnants.class);
