@@ -198,6 +198,7 @@ The rest is by subject: [the whole system](#the-whole-system),
 - [placement-annex](placement-annex.md): Sorting past surges by location again.
 - [placement-watches](placement-watches.md): Sorting a surge only if that pays, at the pace of its watches, and an allowance for each surge.
 - [placement-core-share](placement-core-share.md): Shares by the part of a core that each loop gets, and lag measured against the median.
+- [300-matchers-0.4](300-matchers-0.4.md): What 0.4.0 did on 300 real matchers.
 - [placement-many-matchers](placement-many-matchers.md): Why 300 matchers had unequal work, and part of why their fan-out was high.
 - [placement-hosts](placement-hosts.md): Keeping a group's copies on different hosts.
 - [zones](zones.md): Zones and hosts as one notion, and what the loss of a zone costs.
@@ -452,6 +453,7 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-hyphen-chain](bug-hyphen-chain.md): Keywords missed chains of hyphens, sizes, and spellings past 64 KiB.
 - [bug-long-keyword-misses](bug-long-keyword-misses.md): A keyword missed another spelling if either had more than six words.
 - [bug-short-keyword-counted-as-long](bug-short-keyword-counted-as-long.md): A keyword of four words was treated as one of more than six.
+- [bug-turning-rare-skips-a-batch](bug-turning-rare-skips-a-batch.md): A subscription that changed index in the middle of a batch missed its posts.
 - [bug-sieve-misses-a-remove](bug-sieve-misses-a-remove.md): A post that came into a result by a word of `all` could stay after its removal.
 - [bug-size-read-as-model](bug-size-read-as-model.md): `x4` found "2m x 4m", and `r17` missed "225/45R17,91W".
 - [bug-spaced-model-barred](bug-spaced-model-barred.md): `x3` missed "BMW 2.0T X 3".

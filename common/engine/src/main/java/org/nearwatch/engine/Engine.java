@@ -163,18 +163,27 @@ public final class Engine {
     Sieve sieve = store.sieve;
     long removals = judge.removals;
     int count = sieve.sift(batch, picks, fromPost, toPost, kind);
-    // The rare go first, so that nobody who turns rare meets the batch twice.
-    push(batch, store.filters.index, removing, q.valued, q.valuedCount);
-    push(batch, store.index, removing, q.sifted, count);
+    Push rare = push(batch, store.filters.index, removing, q.valued, q.valuedCount);
+    Push others = push(batch, store.index, removing, q.sifted, count);
+    if (rare != null) {
+      rare.setGates();
+    }
+    if (others != null) {
+      others.setGates();
+    }
     if (removing) {
       sieve.holdings.review(count, judge.removals - removals);
     }
   }
 
-  private void push(RecordBatch batch, TermIndex index, boolean removing, int[] words, int count) {
-    if (count > 0) {
-      new Push(batch, store, index, judge, summaries, tuning, removing).run(words, count);
+  private @Nullable Push push(
+      RecordBatch batch, TermIndex index, boolean removing, int[] words, int count) {
+    if (count == 0) {
+      return null;
     }
+    Push push = new Push(batch, store, index, judge, summaries, tuning, removing);
+    push.run(words, count);
+    return push;
   }
 
   /** Applies the records {@code picks[0]} to {@code picks[count - 1]}, with all their words. */

@@ -60,6 +60,10 @@ final class Push {
     crowdLeaves = Integer.MAX_VALUE;
     pull.finish(this);
     runProbes();
+  }
+
+  /** This may move subscriptions to the other index, so the batch must have been through both. */
+  void setGates() {
     candidates.setGates();
   }
 

@@ -46,7 +46,12 @@ class SieveTest {
   private record Post(long position, int lat, Set<String> words, int brand, byte[] record) {}
 
   private record Search(
-      long position, int lat, Set<String> words, Set<String> all, List<Integer> brands) {}
+      long position,
+      int lat,
+      Set<String> words,
+      Set<String> all,
+      Set<String> barred,
+      List<Integer> brands) {}
 
   private final Random random = new Random(1);
   private final List<Post> live = new ArrayList<>();
@@ -93,6 +98,25 @@ class SieveTest {
         check(engine);
       }
     }
+  }
+
+  /** The rare's index meets it by its word of {@code none}, and it refuses enough there. */
+  @Test
+  void oneThatTurnsRareInABatchGetsThatBatchsPosts() {
+    Engine engine = new Engine();
+    subscribe(Set.of("case"), Set.of(), Set.of(), List.of(7));
+    subscribe(Set.of("phone"), Set.of(), Set.of("case"), List.of(7));
+    engine.apply(batch);
+    batch.clear();
+    IntStream.range(0, 1000).forEach(_ -> post(Set.of("case"), 8));
+    engine.apply(batch);
+
+    batch.clear();
+    IntStream.range(0, 60).forEach(_ -> post(Set.of("case"), 7));
+    IntStream.range(0, 10).forEach(_ -> post(Set.of("phone"), 7));
+    engine.apply(batch);
+
+    check(engine);
   }
 
   @ParameterizedTest
@@ -220,6 +244,7 @@ class SieveTest {
         .filter(post -> search.brands.isEmpty() || search.brands.contains(post.brand))
         .filter(post -> !Collections.disjoint(post.words, search.words))
         .filter(post -> post.words.containsAll(search.all))
+        .filter(post -> Collections.disjoint(post.words, search.barred))
         .map(post -> Map.entry(Sphere.rank(search.lat, 0, post.lat, 0), post))
         .sorted(Comparator.comparingDouble(Map.Entry::getKey))
         .map(Map.Entry::getValue)
@@ -239,8 +264,11 @@ class SieveTest {
   }
 
   private void subscribe(List<Integer> brands) {
-    Set<String> words = words(2);
-    Set<String> all = words(requiredWords);
+    subscribe(words(2), words(requiredWords), Set.of(), brands);
+  }
+
+  private void subscribe(
+      Set<String> words, Set<String> all, Set<String> barred, List<Integer> brands) {
     int[] sizes = all.stream().mapToInt(_ -> 1).toArray();
     Where where = new Where();
     if (!brands.isEmpty()) {
@@ -252,14 +280,17 @@ class SieveTest {
             2, false, Double.POSITIVE_INFINITY, words.size(), sizes, none, where.toBytes());
     int lat = random.nextInt(mostLat);
     byte[] keywords =
-        String.join("\n", Stream.concat(words.stream(), all.stream()).toList()).getBytes(UTF_8);
+        String.join("\n", Stream.of(words, all, barred).flatMap(Set::stream).toList())
+            .getBytes(UTF_8);
     batch.add(++position, Records.subscribe(lat, 0, 2, keywords, facts, none));
-    searches.put(position, new Search(position, lat, words, all, brands));
+    searches.put(position, new Search(position, lat, words, all, barred, brands));
   }
 
   private void post() {
-    Set<String> words = words(30);
-    int brand = random.nextInt(BRANDS);
+    post(words(30), random.nextInt(BRANDS));
+  }
+
+  private void post(Set<String> words, int brand) {
     int lat = random.nextInt(mostLat);
     var attribute = new PostFacts.Attribute("brand", new Value(Integer.toString(brand)));
     var facts = new PostFacts(false, PostFacts.NEVER, "", List.of(attribute));
