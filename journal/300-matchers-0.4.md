@@ -7,3 +7,25 @@ The simulator [found a cause](placement-many-matchers.md) for the balance, and e
 One machine cannot hold 300 matchers with 40 million subscriptions, and they would take one another's processor time, which the planner goes by.
 
 The smallest cluster that answers it has 300 matchers of one core, 9 gateways of 3, 12 routers of 2, 3 log nodes of 4, and 6 load machines of 4.
+
+## The first run
+
+It had commit ae4a2a70, seed 71 and the earlier run's rates (`reports/300-matchers-0.4-first`). Every result was right, but the gate failed for refusals, and it was worse than before in most ways. The earlier run had 16 routers, and other machines.
+
+| | before 0.3.0 | ae4a2a70 |
+|---|--:|--:|
+| freshness p50; p99; max, ms | 155; 336; 700 | 194; 883; 1,566 |
+| acknowledgement p99, ms | 102 | 393 |
+| balance by counted work, median window | 1.58 | 1.55 |
+| moves in 180 s | 233 | 732 |
+| fan-out | 23.4 | 22.0 |
+| cores in use | 44.4 | 42.1 |
+
+**The waits came from [fair shares](fair-shares.md).** Matchers were a tenth busy and routers a third, yet writes were held for up to a second. Among 2,000 groups some group is always over 120 ms behind, for a pause or a move.
+
+**The balance was my wrong guess.** The simulator's 1.30 had machines of one speed. Real ones differ by a factor of 2, and the planner gave the fast ones more, though the mean load was a hundredth of a core.
+So the finer grain tripled the moves and bought nothing. On 100 make-believe matchers, a quarter of them twice as fast, the busiest had 1.66 times the mean. Speeds now count only in proportion to the mean load, up to `balance_floor_millicores`, and that is under 1.25 (`BalanceTest`).
+
+**The refusals came in the 75 s after loading,** when posts rose from 8,000 to 60,000 a second at once. Fan-out was then 60 to 97, so the routers had to send over 1.3 GB a second through their tunnels, and fell behind.
+That feeds itself: a newcomer is open to all posts until its matcher has come to it and sent a box. When they had caught up, fan-out fell from 84 to 33 in ten seconds.
+A settled router spent 41% of its time on narrowings, 24% on writing and sending messages, and 11% on routing. Only the last two fall with more routers.

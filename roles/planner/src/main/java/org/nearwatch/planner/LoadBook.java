@@ -62,6 +62,7 @@ final class LoadBook {
   private final Map<String, Double> slowness = new HashMap<>();
   final MatcherStrain strain = new MatcherStrain();
   private final CostFit fit = new CostFit();
+  private double speedWeight = 1;
   private CostModel model = CostModel.USUAL;
   private long now = Long.MIN_VALUE / 2;
 
@@ -120,7 +121,15 @@ final class LoadBook {
 
   /** The factor on the load of a matcher for the speed of its machine, and for its lag. */
   double handicap(String matcher) {
-    return slowness.getOrDefault(matcher, 1.0) * strain.of(matcher);
+    return (1 + speedWeight * (slowness.getOrDefault(matcher, 1.0) - 1)) * strain.of(matcher);
+  }
+
+  /**
+   * Lets machines' speeds count less as the mean load falls below the floor. The slowest then has
+   * time enough, and what is measured is mostly how cold the caches are.
+   */
+  void weighSpeeds(double meanLoad, double floor) {
+    speedWeight = meanLoad < floor ? meanLoad / floor : 1;
   }
 
   CostModel model() {

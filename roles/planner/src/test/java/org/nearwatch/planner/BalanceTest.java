@@ -69,6 +69,20 @@ class BalanceTest {
     assertThat(rig.imbalance()).isLessThan(1.25);
   }
 
+  @Test
+  void machinesOfAnySpeedGetEqualWorkWhileEachHasLittle() {
+    Rig rig = new Rig(100, 100, 6);
+    rig.blockSize = 600;
+    rig.loadOfBlock = _ -> EVEN / 40;
+    for (int i = 0; i < 100; i++) {
+      rig.slowness.put("m" + i, i % 4 == 0 ? 0.6 : 1.2);
+    }
+
+    rig.run(240);
+
+    assertThat(rig.imbalance()).isLessThan(1.25);
+  }
+
   private static double shareBesideANeighbour(Rig rig) {
     List<Integer> order = rig.plan.lanes().getFirst().groups();
     int together = 0;
