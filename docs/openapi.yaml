@@ -392,6 +392,32 @@ paths:
         "429": { $ref: "#/components/responses/Busy" }
         "431": { $ref: "#/components/responses/LongHeaders" }
         default: { $ref: "#/components/responses/Other" }
+  /v1/cluster/finalize:
+    post:
+      operationId: finalizeUpgrade
+      summary: End an upgrade, after which no node can go back
+      description: It answers 409 unless every node is up and knows the new format level. With no upgrade to end, it changes nothing.
+      security: [{ operate: [] }]
+      responses:
+        "200":
+          description: The cluster is at this format level.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [position, format_level]
+                additionalProperties: false
+                properties:
+                  position: { $ref: "#/components/schemas/Position" }
+                  format_level: { type: integer }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/NoCredential" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "409": { $ref: "#/components/responses/Conflict" }
+        "429": { $ref: "#/components/responses/Busy" }
+        "431": { $ref: "#/components/responses/LongHeaders" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+        default: { $ref: "#/components/responses/Other" }
   /v1/planner/pause:
     post:
       operationId: pausePlanner
@@ -988,7 +1014,7 @@ components:
           reason: { type: string }
     Cluster:
       type: object
-      required: [position, healthy, problems, warnings, moves, groups, copies, paused, nodes, events]
+      required: [position, healthy, problems, warnings, moves, groups, copies, paused, format_level, upgrading, nodes, events]
       additionalProperties: false
       properties:
         position: { $ref: "#/components/schemas/Position" }
@@ -1002,11 +1028,13 @@ components:
           description: Why it is not healthy, the worst first. The words are for people, and may change.
         warnings:
           $ref: "#/components/schemas/Strings"
-          description: Hosts and zones that are single points of failure. They do not make it unhealthy.
+          description: Hosts and zones that are single points of failure, and an unfinished upgrade. They do not make it unhealthy.
         moves: { type: integer }
         groups: { type: integer }
         copies: { type: integer }
         paused: { type: boolean }
+        format_level: { type: integer, description: The level of the formats that all nodes write. }
+        upgrading: { type: boolean, description: "Some node knows a higher level, and the upgrade is not finalized." }
         nodes: { type: array, items: { $ref: "#/components/schemas/Node" } }
         events: { $ref: "#/components/schemas/Reasons" }
     Node:
@@ -1027,6 +1055,7 @@ components:
         position: { $ref: "#/components/schemas/Position" }
         draining: { type: boolean }
         version: { type: string, description: "The release that it runs, or last ran. Absent until it has been heard." }
+        newest_format_level: { type: integer, description: The highest that this release knows. }
         problems:
           $ref: "#/components/schemas/Strings"
           description: On a node that knows something to be wrong with itself.

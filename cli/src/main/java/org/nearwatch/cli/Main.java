@@ -69,6 +69,7 @@ public final class Main {
           OperatorCommand.Forget.class,
           GiveUpCommand.class,
           OperatorCommand.Planner.class,
+          OperatorCommand.Finalize.class,
           HelpCommand.class);
 
   private Main() {}

@@ -23,7 +23,7 @@ public final class TimedEnv implements Loop, Network {
   }
 
   public Env env() {
-    return new Env(this, this, inner.disk());
+    return new Env(this, this, inner.disk(), inner.level());
   }
 
   public double seconds() {

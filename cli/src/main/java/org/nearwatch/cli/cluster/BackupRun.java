@@ -79,6 +79,7 @@ final class BackupRun {
       return;
     }
     Plan plan = extent.plan();
+    env.level().follow(plan.level());
     if (plan.lanes().isEmpty()) {
       goOn("the cluster has yet to start; see `nearwatch status`");
       return;

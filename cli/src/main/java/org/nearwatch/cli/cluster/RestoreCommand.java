@@ -27,10 +27,12 @@ import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Rehousing;
 import org.nearwatch.core.plan.Shard;
 import org.nearwatch.core.record.PostFacts;
+import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.log.FeedBackup;
 import org.nearwatch.matcher.disk.FeedMark;
 import org.nearwatch.replica.ClusterMark;
 import org.nearwatch.runtime.FolderDisk;
+import org.nearwatch.runtime.LevelMark;
 import org.nearwatch.store.ShardDraft;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -88,6 +90,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    var _ = LevelMark.open(backup);
     BackupManifest manifest = BackupManifest.read(backup);
     if (System.currentTimeMillis() < manifest.takenAtMillis()) {
       throw new IOException(
@@ -130,6 +133,7 @@ public final class RestoreCommand implements Callable<Integer> {
       manifest.verify(files, List.of(FeedBackup.Origin.FILE));
       logState = Files.readAllBytes(files.resolve(FeedBackup.Origin.FILE));
       origin = FeedBackup.Origin.decode(logState);
+      FormatLevel.ofThisRelease().require(origin.plan().level(), backup.toString());
       cluster = newCluster(manifest, origin.plan());
       boolean hasStore = !cluster.withRole(Role.STORE).isEmpty();
       if (lifetimeSeconds != null && (origin.plan().hasStore() || !hasStore)) {
@@ -232,7 +236,8 @@ public final class RestoreCommand implements Callable<Integer> {
             FeedMark.ofBackup(
                 origin.cluster(), new FeedMark.Point(origin.end(), origin.checksum()));
       }
-      return new RestoredFolder(dir.resolve(node.name()), source.folder(), copied, made);
+      return new RestoredFolder(
+          dir.resolve(node.name()), source.folder(), copied, made, plan.level());
     }
 
     private Stock stock() throws IOException {

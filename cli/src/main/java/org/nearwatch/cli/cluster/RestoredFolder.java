@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.nearwatch.runtime.Durably;
+import org.nearwatch.runtime.LevelMark;
 
 /**
  * What a restore puts into one node's folder.
@@ -18,9 +19,10 @@ import org.nearwatch.runtime.Durably;
  * @param source the folder that has the files to be copied
  * @param copied their checksums, by name
  * @param made the other files, by name
+ * @param level the format level of the backup
  */
 record RestoredFolder(
-    Path folder, Path source, Map<String, Long> copied, Map<String, byte[]> made) {
+    Path folder, Path source, Map<String, Long> copied, Map<String, byte[]> made, int level) {
   /** The files get their real folders only once all nodes' are there. */
   private static final String DRAFT = "restoring";
 
@@ -31,7 +33,11 @@ record RestoredFolder(
   static void requireEmpty(Path folder) throws IOException {
     if (Files.exists(folder)) {
       try (Stream<Path> present = Files.list(folder)) {
-        if (present.anyMatch(entry -> !entry.endsWith(DRAFT) && !entry.endsWith("lost+found"))) {
+        if (present.anyMatch(
+            entry ->
+                !entry.endsWith(DRAFT)
+                    && !entry.endsWith("lost+found")
+                    && !(isUnfinished(folder) && LevelMark.isMark(entry)))) {
           throw new IOException(folder + " is not empty; move it aside, or give another --dir");
         }
       }
@@ -83,6 +89,7 @@ record RestoredFolder(
   }
 
   void finish() throws IOException {
+    LevelMark.write(folder, level);
     Files.move(
         folder.resolve(DRAFT),
         folder.resolve(BackupManifest.FILES),

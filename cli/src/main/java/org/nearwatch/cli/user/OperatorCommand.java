@@ -133,6 +133,22 @@ public abstract class OperatorCommand implements Callable<Integer> {
     }
   }
 
+  /** {@code nearwatch finalize}. */
+  @Command(
+      name = "finalize",
+      description = {
+        "End an upgrade, once every node runs the new release.",
+        "The cluster then writes the new formats, and no node can go back."
+      })
+  public static final class Finalize extends OperatorCommand {
+    @Override
+    String carryOut(Nearwatch client) throws InterruptedException {
+      JsonNode answer = client.call("POST", "/v1/cluster/finalize");
+      return "the cluster is at format level %d, the newest that its nodes know"
+          .formatted(answer.path("format_level").asInt());
+    }
+  }
+
   /** {@code nearwatch planner}. */
   @Command(name = "planner", description = "Pause or resume splits, merges and balancing.")
   public static final class Planner extends OperatorCommand {

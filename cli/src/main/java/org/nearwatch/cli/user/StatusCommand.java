@@ -53,11 +53,12 @@ public final class StatusCommand implements Callable<Integer> {
   private static void print(JsonNode cluster, PrintWriter out) {
     out.printf(
         Locale.ROOT,
-        "%s at position %,d: %d groups, %d moves%s%n",
+        "%s at position %,d: %d groups, %d moves, format level %d%s%n",
         cluster.path("healthy").asBoolean() ? "healthy" : "NOT HEALTHY",
         cluster.path("position").asLong(),
         cluster.path("groups").asInt(),
         cluster.path("moves").asLong(),
+        cluster.path("format_level").asInt(),
         cluster.path("paused").asBoolean() ? ", planner paused" : "");
     cluster.path("problems").forEach(each -> out.println("  " + Typed.printable(each.asText())));
     Waiting.warn(cluster, out);

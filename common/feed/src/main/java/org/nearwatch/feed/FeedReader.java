@@ -10,6 +10,7 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.LinkHandler;
 import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.WireReader;
@@ -274,6 +275,9 @@ public final class FeedReader {
       return;
     }
     dissent.clear();
+    if (tick.isPlan()) {
+      PlanChange.of(tick).steps().forEach(step -> step.raise(env.level()));
+    }
     checksum = tick.checksumAfter();
     number = tick.number();
     position = tick.endPosition();

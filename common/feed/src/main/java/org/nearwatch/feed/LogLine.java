@@ -10,6 +10,7 @@ import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.io.Network;
 import org.nearwatch.core.io.Redial;
 import org.nearwatch.core.wire.Format;
+import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
@@ -18,8 +19,12 @@ import org.nearwatch.core.wire.WireWriter;
  * election, so while no leader is heard, a quiet node is also dialled through one that speaks.
  */
 public final class LogLine implements LinkHandler {
-  /** Reaches a log node through another. The first message is its {@link Network#nameOf name}. */
-  public static final Format DETOUR = new Format("feed-detour", 2);
+  /**
+   * Reaches a log node through another. The first message is its {@link Network#nameOf name}. The
+   * rest pass unread, so the versions are those of the {@link WriteProtocol}.
+   */
+  public static final Format DETOUR =
+      new Format("feed-detour", WriteProtocol.SERVICE.version(), WriteProtocol.SERVICE.raises());
 
   /** Two signs of life have been missed. */
   static final long QUIET_MILLIS = 2 * WriteProtocol.ALIVE_MILLIS;
@@ -46,6 +51,7 @@ public final class LogLine implements LinkHandler {
   private final Loop loop;
   private final Listener listener;
   private final Network network;
+  private final FormatLevel level;
   private final Address log;
   private final Redial redial;
   private @Nullable Link heardOn;
@@ -60,6 +66,7 @@ public final class LogLine implements LinkHandler {
     dialledAtMillis = heardAtMillis;
     this.log = log;
     network = env.network();
+    level = env.level();
     redial = new Redial(env, () -> log, WriteProtocol.SERVICE, this);
   }
 
@@ -142,7 +149,8 @@ public final class LogLine implements LinkHandler {
     private boolean heard;
 
     Detour(Address via) {
-      link = network.connect(via, LogLine.DETOUR, this);
+      // The far node has no say in the version, and is sure to have that of the level.
+      link = network.connect(via, DETOUR.at(level.current()), this);
     }
 
     @Override

@@ -17,6 +17,7 @@ import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.record.Tick;
+import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
@@ -78,7 +79,7 @@ public final class PlanFollower {
     this.logs = logs;
     turn = loop.random().nextInt(logs.size());
     heardAtMillis = loop.nowMillis();
-    link = new Redial(env, this::next, PlanProtocol.SERVICE, new Updates());
+    link = new Redial(env, this::next, this::service, new Updates());
     watch = loop.every(SILENCE_MILLIS / 4, this::watch);
   }
 
@@ -151,6 +152,11 @@ public final class PlanFollower {
     }
     turn = (turn + 1) % logs.size();
     return logs.get(turn);
+  }
+
+  /** A log node behind a relay has no say in the version, and is sure to have that of the level. */
+  private Format service() {
+    return relayed ? PlanProtocol.SERVICE.at(env.level().current()) : PlanProtocol.SERVICE;
   }
 
   private void watch() {
@@ -267,6 +273,11 @@ public final class PlanFollower {
   }
 
   private void advance(Plan next, int nextChecksum) {
+    if (plan.version() == 0) {
+      env.level().follow(next.level());
+    } else {
+      env.level().reach(next.level());
+    }
     checksum = nextChecksum;
     plan = next;
     listener.accept(next);

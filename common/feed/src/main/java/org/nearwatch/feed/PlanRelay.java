@@ -6,6 +6,7 @@ import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.LinkHandler;
+import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
@@ -36,8 +37,9 @@ public final class PlanRelay implements LinkHandler {
     if (onward != null) {
       throw new MalformedException("a follower of the plan asks only once");
     }
-    long version = in.varlong();
-    onward = env.network().connect(log, PlanProtocol.SERVICE, new Replies(follower, version));
+    WireWriter question = new WireWriter().raw(in.array(), in.offset(), in.remaining());
+    Format spoken = PlanProtocol.SERVICE.only(follower.version());
+    onward = env.network().connect(log, spoken, new Replies(follower, question));
   }
 
   @Override
@@ -47,10 +49,10 @@ public final class PlanRelay implements LinkHandler {
     }
   }
 
-  private record Replies(Link follower, long version) implements LinkHandler {
+  private record Replies(Link follower, WireWriter question) implements LinkHandler {
     @Override
     public void onOpen(Link log) {
-      log.send(new WireWriter().varint(version));
+      log.send(question);
     }
 
     @Override

@@ -43,7 +43,7 @@ public final class KeptFolders {
 
   private KeptFolders(Env plain, Predicate<String> isState) throws IOException {
     disk = new HistoryDisk(plain.disk(), isState);
-    env = new Env(plain.loop(), plain.network(), disk);
+    env = plain.with(disk);
     kept = disk.kept();
   }
 

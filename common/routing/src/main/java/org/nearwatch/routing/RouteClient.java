@@ -15,6 +15,7 @@ import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.Terms;
+import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.routing.RouteProtocol.Request;
@@ -85,6 +86,7 @@ public final class RouteClient {
   private static final long STALL_MILLIS = 1000;
 
   private final Loop loop;
+  private final FormatLevel level;
   private final List<NodeSpec> listedRouters;
   private final Listener listener;
   private final Pool pool;
@@ -115,6 +117,7 @@ public final class RouteClient {
   public RouteClient(Env env, ClusterSpec cluster, Listener listener) {
     this.listener = listener;
     loop = env.loop();
+    level = env.level();
     salt = loop.random().nextLong();
     listedRouters = cluster.withRole(Role.ROUTER);
     Replies replies = new Replies();
@@ -324,6 +327,7 @@ public final class RouteClient {
     listener.onStep(step);
     step.end();
     for (Step planned : stride.tickMessages().getLast().steps) {
+      planned.raise(level);
       for (ClientRoute route : moving) {
         if (route.open && planned.retires(route.group)) {
           close(route.group);

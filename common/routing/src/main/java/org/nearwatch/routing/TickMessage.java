@@ -15,7 +15,7 @@ import org.nearwatch.engine.Picks;
  *
  * <pre>
  *   ask's id  newestTick  tick  start  end  wallMillis  checksumBefore:4  checksumAfter:4
- *   steps:   those of a plan record that retire one of the groups
+ *   steps:   those of a plan record that retire one of the groups, or set the format level
  *   items:   their count, then each record: position - previous position, bytes,
  *            and for a post or a remove the count of its items, then each: offset in the record, length;
  *            or for a loose term 0, and its bytes

@@ -3,6 +3,7 @@ package org.nearwatch.runtime;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.nearwatch.core.io.Address;
+import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
@@ -23,6 +24,8 @@ final class ClusterMembership {
 
   /** What each end of a link says of itself. */
   record Badge(long cluster, Kind kind) {
+    static final int BYTES = Long.BYTES + 1;
+
     boolean isStrangerTo(Badge other) {
       return cluster != UNKNOWN && other.cluster != UNKNOWN && cluster != other.cluster;
     }
@@ -36,10 +39,19 @@ final class ClusterMembership {
     }
   }
 
+  private final FormatLevel level;
   private final Set<Address> strangeLogs = new LinkedHashSet<>();
   private volatile Badge own = new Badge(UNKNOWN, Kind.OTHER);
   private volatile String logName = "";
   private volatile int logNodes = 3;
+
+  ClusterMembership(FormatLevel level) {
+    this.level = level;
+  }
+
+  FormatLevel level() {
+    return level;
+  }
 
   void expectLogNodes(int count) {
     logNodes = count;

@@ -15,23 +15,27 @@ import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
+import org.nearwatch.core.wire.FormatLevel;
 
 /** The loop, network and disk of one node. */
 public final class NodeRuntime implements AutoCloseable {
   private final EventLoopAdapter loop;
   private final TcpNetwork network;
-  private final ClusterMembership membership = new ClusterMembership();
+  private final FormatLevel level;
+  private final ClusterMembership membership;
   private final FolderDisk disk;
   private final @Nullable LinkSecurity security;
 
   /**
-   * Locks the folder. With keys, every link is mutual TLS.
+   * Locks the folder, unless it is of a later format level. With keys, every link is mutual TLS.
    *
    * @param fatal hears any exception that escapes the node's logic, and must stop the node
    */
   public NodeRuntime(Path folder, @Nullable Keys keys, Consumer<Throwable> fatal)
       throws IOException {
     security = keys == null ? null : new LinkSecurity(keys);
+    level = LevelMark.open(folder);
+    membership = new ClusterMembership(level);
     disk = new FolderDisk(folder);
     loop = new EventLoopAdapter(fatal);
     network = new TcpNetwork(loop, security, membership);
@@ -50,7 +54,8 @@ public final class NodeRuntime implements AutoCloseable {
 
   /** Builds the node's logic on its loop. */
   public <T> T start(Function<Env, T> logic) {
-    return CompletableFuture.supplyAsync(() -> logic.apply(new Env(loop, network, disk)), loop)
+    return CompletableFuture.supplyAsync(
+            () -> logic.apply(new Env(loop, network, disk, level)), loop)
         .join();
   }
 
@@ -62,7 +67,7 @@ public final class NodeRuntime implements AutoCloseable {
   /** A world for logic on another event loop, which can dial but accepts no links. */
   public Env envOn(EventLoop other) {
     EventLoopAdapter adapter = new EventLoopAdapter(other, loop);
-    return new Env(adapter, new TcpNetwork(adapter, security, membership), disk);
+    return new Env(adapter, new TcpNetwork(adapter, security, membership), disk, level);
   }
 
   /** Starts to accept links for the services that the logic has registered. */

@@ -8,12 +8,12 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
-import java.util.Map;
-import java.util.function.Function;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.LinkHandler;
+import org.nearwatch.core.io.Services;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.Text;
@@ -23,10 +23,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One end of a link. The dialler's first frame names the service and its version. The answer is a
- * string: empty to accept, or the reason for refusing. Each is followed by its sender's {@link
- * ClusterMembership.Badge}, and a log node that accepts adds its name. An empty frame only keeps
- * the link alive.
+ * One end of a link. An empty frame only keeps it alive. The first frame each way is the same in
+ * every release, though a later one may add to its end:
+ *
+ * <pre>
+ *   greeting  service, the dialler's newest version of it, badge, its oldest version
+ *   refusal   reason, badge
+ *   consent   an empty string, badge, a log node's name, the version to speak, the format level
+ * </pre>
  */
 final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link {
   /** Several fit in the silence that closes a link, so one late pulse is harmless. */
@@ -48,10 +52,11 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
   private final Warnings warnings;
   private final ClusterMembership membership;
   private final FrameAssembler frames = new FrameAssembler();
-  private final Map<Format, Function<Link, LinkHandler>> services;
+  private final Services services;
   private final @Nullable Call wanted;
   private ClusterMembership.@Nullable Badge shown;
   private long peersCluster;
+  private int version;
   private String answeredBy = "";
   private LinkHandler handler;
   private @Nullable Channel channel;
@@ -68,7 +73,7 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
       EventLoopAdapter loop,
       Warnings warnings,
       ClusterMembership membership,
-      Map<Format, Function<Link, LinkHandler>> services,
+      Services services,
       @Nullable Call wanted,
       LinkHandler handler) {
     this.membership = membership;
@@ -86,14 +91,12 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
       Address address,
       Format service,
       LinkHandler handler) {
-    return new TcpLink(loop, warnings, membership, Map.of(), new Call(address, service), handler);
+    return new TcpLink(
+        loop, warnings, membership, new Services(), new Call(address, service), handler);
   }
 
   static TcpLink accepted(
-      EventLoopAdapter loop,
-      Warnings warnings,
-      ClusterMembership membership,
-      Map<Format, Function<Link, LinkHandler>> services) {
+      EventLoopAdapter loop, Warnings warnings, ClusterMembership membership, Services services) {
     return new TcpLink(loop, warnings, membership, services, null, DEAF);
   }
 
@@ -119,14 +122,9 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
     return !closed;
   }
 
-  private void introduce(WireWriter greeting) {
-    introduce(greeting, "");
-  }
-
-  private void introduce(WireWriter greeting, String logName) {
+  private WireWriter withBadge(WireWriter frame) {
     shown = membership.own();
-    shown.write(greeting);
-    write(logName.isEmpty() ? greeting : greeting.string(logName));
+    return shown.write(frame);
   }
 
   private void write(WireWriter frame) {
@@ -173,6 +171,11 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
   @Override
   public boolean isOpen() {
     return open && !closed;
+  }
+
+  @Override
+  public int version() {
+    return version;
   }
 
   @Override
@@ -247,7 +250,9 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
   @Override
   public void channelActive(ChannelHandlerContext context) {
     if (wanted != null) {
-      introduce(wanted.service().write(new WireWriter()));
+      Format service = wanted.service();
+      WireWriter greeting = new WireWriter().string(service.name()).varint(service.version());
+      write(withBadge(greeting).varint(service.oldest()));
     }
   }
 
@@ -274,22 +279,34 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
   }
 
   private void greet(WireReader greeting) {
-    Format asked = new Format(greeting.string(), greeting.varint());
-    Function<Link, LinkHandler> acceptor = services.get(asked);
-    if (acceptor == null) {
-      // Another release may greet otherwise after the version, so nothing more is read.
-      refuse(refusal(asked));
+    Services.Served served = services.find(greeting.string());
+    int newest = greeting.varint();
+    if (served == null) {
+      refuse("the node does not serve that");
+      return;
+    }
+    if (greeting.remaining() <= ClusterMembership.Badge.BYTES) {
+      refuse(
+          "%s version %d is unknown from a release before 0.4.0, which cannot run beside later ones"
+              .formatted(served.format().name(), newest));
       return;
     }
     ClusterMembership.Badge caller = ClusterMembership.Badge.read(greeting);
+    OptionalInt agreed = served.format().agree(greeting.varint(), newest);
+    if (agreed.isEmpty()) {
+      refuse(served.format().unknownVersion(newest) + ", so the two releases cannot run together");
+      return;
+    }
     if (caller.isStrangerTo(membership.own())) {
       refuse(STRANGER);
       return;
     }
     peersCluster = caller.cluster();
     open = true;
-    introduce(new WireWriter().string(""), membership.logName());
-    LinkHandler accepted = acceptor.apply(this);
+    version = agreed.getAsInt();
+    WireWriter consent = withBadge(new WireWriter().string("")).string(membership.logName());
+    write(consent.varint(version).varint(membership.level().current()));
+    LinkHandler accepted = served.acceptor().apply(this);
     if (!closed) {
       handler = accepted;
       handler.onOpen(this);
@@ -298,34 +315,39 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
 
   private void refuse(String reason) {
     open = true;
-    introduce(new WireWriter().string(reason));
+    write(withBadge(new WireWriter().string(reason)));
     close();
-  }
-
-  private String refusal(Format asked) {
-    return services.keySet().stream()
-        .filter(known -> known.name().equals(asked.name()))
-        .map(known -> known.unknownVersion(asked.version()))
-        .findAny()
-        .orElse("the node does not serve that");
   }
 
   private void hearAnswer(Call call, WireReader answer) {
     String refusal = answer.string();
     if (!refusal.isEmpty()) {
-      warn("it refused " + call.service() + ": " + Text.printable(refusal));
+      warn("it refused " + call.service().name() + ": " + Text.printable(refusal));
     }
     ClusterMembership.Badge called = ClusterMembership.Badge.read(answer);
     peersCluster = called.cluster();
-    answeredBy = answer.remaining() > 0 ? answer.string() : "";
     // A log node that answers where a node of another role was called says nothing of our log.
     boolean serves = refusal.isEmpty() || refusal.equals(STRANGER);
     if (serves && membership.meets(call.address(), called) && refusal.isEmpty()) {
-      open = true;
-      handler.onOpen(this);
+      hearConsent(call.service(), called, answer);
     } else {
       fail();
     }
+  }
+
+  private void hearConsent(Format service, ClusterMembership.Badge called, WireReader rest) {
+    answeredBy = rest.string();
+    version = rest.varint();
+    if (service.agree(version, version).isEmpty()) {
+      throw new MalformedException(service.unknownVersion(version));
+    }
+    int level = rest.varint();
+    // Any other may still have its level from the folder of another cluster.
+    if (called.kind() == ClusterMembership.Kind.LOG) {
+      membership.level().expect(level);
+    }
+    open = true;
+    handler.onOpen(this);
   }
 
   private void warn(String cause) {

@@ -28,6 +28,7 @@ import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.LinkHandler;
 import org.nearwatch.core.io.Network;
+import org.nearwatch.core.io.Services;
 import org.nearwatch.core.wire.Format;
 
 /** A {@link Network} with one TCP connection for each link, all on the node's loop. */
@@ -44,7 +45,7 @@ final class TcpNetwork implements Network {
 
   private final EventLoopAdapter loop;
   private final @Nullable LinkSecurity security;
-  private final Map<Format, Function<Link, LinkHandler>> services = new HashMap<>();
+  private final Services services = new Services();
   private final ClusterMembership membership;
   private final Warnings warnings;
   private final Calls calls = new Calls();
@@ -195,7 +196,7 @@ final class TcpNetwork implements Network {
 
   @Override
   public void serve(Format service, Function<Link, LinkHandler> acceptor) {
-    services.put(service, acceptor);
+    services.add(service, acceptor);
   }
 
   @Override

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -32,6 +33,7 @@ import org.nearwatch.core.io.LinkHandler;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.io.Network;
 import org.nearwatch.core.wire.Format;
+import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
@@ -109,6 +111,61 @@ class NodeRuntimeTest {
           .asString(StandardCharsets.ISO_8859_1)
           .contains("echo version 2 is unknown");
     }
+  }
+
+  @Test
+  void bothEndsSeeTheNewestVersionThatTheyShare() throws Exception {
+    Format second = ECHO.raisedAt(2);
+    Format third = second.raisedAt(3);
+    assertThat(versionsSeen(ECHO, third)).containsExactly(1, 1);
+    assertThat(versionsSeen(third, second)).containsExactly(2, 2);
+    assertThat(versionsSeen(third, third)).containsExactly(3, 3);
+    assertThat(versionsSeen(third.at(2), third)).containsExactly(2, 2);
+  }
+
+  private List<Integer> versionsSeen(Format dialled, Format served) throws Exception {
+    BlockingQueue<Integer> seen = new LinkedBlockingQueue<>();
+    NodeRuntime server = runtime(null);
+    Address address = serveEcho(server);
+    server.start(
+        env -> {
+          env.network()
+              .serve(
+                  served,
+                  link -> {
+                    seen.add(link.version());
+                    link.send(new WireWriter().u8(0));
+                    return (_, _) -> {};
+                  });
+          return env;
+        });
+    runtime(null)
+        .start(
+            env -> env.network().connect(address, dialled, (link, _) -> seen.add(link.version())));
+    return Arrays.asList(seen.poll(60, SECONDS), seen.poll(60, SECONDS));
+  }
+
+  @Test
+  void aCallerWithNoVersionInCommonIsToldSo() throws Exception {
+    Address server = echo(null);
+    byte[] greeting = new WireWriter().string("echo").varint(3).i64(0).u8(0).varint(2).toBytes();
+    try (Socket socket = new Socket(server.host(), server.port())) {
+      WireWriter frame = new WireWriter().i32(greeting.length).raw(greeting, 0, greeting.length);
+      socket.getOutputStream().write(frame.toBytes());
+      assertThat(socket.getInputStream().readAllBytes())
+          .asString(StandardCharsets.ISO_8859_1)
+          .contains("echo version 3 is unknown: this release reads version 1, so the two");
+    }
+  }
+
+  @Test
+  void aFolderOfALaterLevelIsRefusedAndLeftAlone() throws Exception {
+    int later = FormatLevel.ofThisRelease().newest() + 1;
+    LevelMark.write(folder, later);
+
+    assertThatThrownBy(() -> new NodeRuntime(folder, null, fatal::add))
+        .hasMessageContaining(folder + " is at format level " + later);
+    assertThat(folder.toFile().list()).containsExactly("format-level-" + later);
   }
 
   @Test

@@ -8,10 +8,11 @@ import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.io.LinkHandler;
+import org.nearwatch.core.io.Services;
 import org.nearwatch.core.wire.Format;
+import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.core.wire.WireWriter;
 
 class TcpLinkTest {
@@ -39,11 +40,11 @@ class TcpLinkTest {
     List<Throwable> fatal = new ArrayList<>();
     var node = new EventLoopAdapter(fatal::add);
     var loop = new EventLoopAdapter(channel.eventLoop(), node);
-    var membership = new ClusterMembership();
-    channel
-        .pipeline()
-        .addLast(TcpLink.accepted(loop, new Warnings(loop), membership, Map.of(BURST, _ -> burst)));
-    receive(membership.own().write(BURST.write(new WireWriter())));
+    var membership = new ClusterMembership(FormatLevel.ofThisRelease());
+    var services = new Services();
+    services.add(BURST, _ -> burst);
+    channel.pipeline().addLast(TcpLink.accepted(loop, new Warnings(loop), membership, services));
+    receive(membership.own().write(BURST.write(new WireWriter())).varint(BURST.oldest()));
     channel.releaseOutbound();
 
     List<Integer> flushes = new ArrayList<>();

@@ -13,6 +13,7 @@ import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Releasing;
 import org.nearwatch.core.plan.Step;
+import org.nearwatch.core.plan.Upgrade;
 
 /**
  * The cluster as one gateway saw it at one moment. It may be handed to another thread.
@@ -22,6 +23,7 @@ import org.nearwatch.core.plan.Step;
  * @param lost the groups that nothing in the cluster can bring back
  * @param fresh this gateway's results are as recent as a healthy cluster promises
  * @param eventTimes when this gateway heard of the plan's events, by position
+ * @param newestLevel the highest format level that this gateway knows
  */
 public record ClusterView(
     Plan plan,
@@ -30,7 +32,8 @@ public record ClusterView(
     Map<String, int[]> offers,
     List<Integer> lost,
     boolean fresh,
-    Map<Long, Instant> eventTimes) {
+    Map<Long, Instant> eventTimes,
+    int newestLevel) {
   /** The end of the feed, as far as anyone has said. */
   public long position() {
     long reported =
@@ -59,6 +62,23 @@ public record ClusterView(
   public List<Step> release(Member member) {
     try {
       return Releasing.steps(plan, roster, offers, member);
+    } catch (Plan.RejectedException e) {
+      throw new Problem(409, String.valueOf(e.getMessage()));
+    }
+  }
+
+  public Upgrade upgrade() {
+    return Upgrade.of(plan, roster, newestLevel);
+  }
+
+  /**
+   * The step that ends an upgrade.
+   *
+   * @throws Problem if some node may lack the new level
+   */
+  public Step.SetLevel finalStep() {
+    try {
+      return upgrade().finalStep();
     } catch (Plan.RejectedException e) {
       throw new Problem(409, String.valueOf(e.getMessage()));
     }

@@ -33,6 +33,7 @@ import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Tick;
+import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.delivery.DeliveryLimits;
 import org.nearwatch.delivery.ReadOutcome;
 import org.nearwatch.delivery.client.DeliveryClient;
@@ -75,6 +76,7 @@ public final class GatewayNode implements Node {
   private final Problem logRefusal =
       Problem.busy("too many writes are waiting for the log; nothing was stored");
   private final Loop loop;
+  private final FormatLevel level;
   private final NodeSpec self;
   private final FeedWriter writer;
   private final HistoryGuard history;
@@ -120,6 +122,7 @@ public final class GatewayNode implements Node {
 
   public GatewayNode(Env env, ClusterSpec cluster, NodeSpec self, DeliveryLimits limits) {
     this.loop = env.loop();
+    level = env.level();
     this.self = self;
     int listed = cluster.withRole(Role.GATEWAY).indexOf(self);
     writer = new FeedWriter(env, cluster.logAddresses());
@@ -359,6 +362,18 @@ public final class GatewayNode implements Node {
   }
 
   /**
+   * Raises the plan to this release's format level, unless some node may lack that.
+   *
+   * @param done is given the level, and the position of the change
+   */
+  public void finalizeUpgrade(ObjLongConsumer<Integer> done, Consumer<Problem> failed) {
+    changer.change(
+        _ -> List.of(view().finalStep()),
+        position -> done.accept(level.newest(), position),
+        failed);
+  }
+
+  /**
    * Gives up lost groups: those named, or all if none is. It fails if one of them is not lost.
    *
    * @param done is given the groups, and the position of the change
@@ -391,7 +406,8 @@ public final class GatewayNode implements Node {
         delivery.offers(),
         lostGroups.lost(),
         freshness.isProven(),
-        eventTimes.byPosition());
+        eventTimes.byPosition(),
+        level.newest());
   }
 
   /** Why a load balancer should send nothing here, or null if it may. */

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.wire.FormatLevel;
 
 class EventTimesTest {
   @Test
@@ -41,6 +42,7 @@ class EventTimesTest {
         empty.moves(),
         events,
         empty.losses(),
-        List.of());
+        List.of(),
+        FormatLevel.FIRST);
   }
 }

@@ -65,10 +65,7 @@ final class LogHost implements Closeable {
   }
 
   private Env withFaults(Env env) {
-    return new Env(
-        env.loop(),
-        env.network(),
-        new RefusingDisk(env.disk(), refusesAppends::get, mostFreeBytes::get));
+    return env.with(new RefusingDisk(env.disk(), refusesAppends::get, mostFreeBytes::get));
   }
 
   private static void tell(Link link, NodeSpec self, Node node) {

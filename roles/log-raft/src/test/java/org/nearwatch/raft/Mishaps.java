@@ -44,7 +44,7 @@ final class Mishaps {
                       ? new Ticks(file).proxy()
                       : result;
                 });
-    return new Env(loop, new Links(env.network()), disk);
+    return new Env(loop, new Links(env.network()), disk, env.level());
   }
 
   /** Makes each sync of the feed's ticks take this much longer. */

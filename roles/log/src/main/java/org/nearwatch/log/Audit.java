@@ -32,8 +32,7 @@ final class Audit {
 
   /** Call it after each entry. */
   void note(FeedState state, boolean alone) {
-    // An older release's checkpoint may lack what a replay of its entries would give.
-    if (state.applied().index() % EVERY_ENTRIES == 0 && state.rules().version() == Rules.VERSION) {
+    if (state.applied().index() % EVERY_ENTRIES == 0 && state.rules().giveEqualStates()) {
       state.write(scratch.clear());
       long digest = state.keys().digest() + Bytes.checksum(scratch.array(), 0, scratch.size());
       witnesses.testify(state.applied(), digest, alone);

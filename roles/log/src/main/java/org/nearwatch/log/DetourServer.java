@@ -47,7 +47,9 @@ final class DetourServer implements LinkHandler {
     }
     onward =
         network.connect(
-            peers.get(names.indexOf(target)), WriteProtocol.SERVICE, new Answers(writer));
+            peers.get(names.indexOf(target)),
+            WriteProtocol.SERVICE.only(writer.version()),
+            new Answers(writer));
   }
 
   @Override

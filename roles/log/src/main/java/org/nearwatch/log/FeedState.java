@@ -231,7 +231,7 @@ final class FeedState {
           }
         }
         case RUN -> runs = runs.with(in.i64(), position);
-        case RULES -> adopt(Rules.read(in), effects);
+        case RULES -> adopt(Rules.read(in).at(plan.level()), effects);
       }
     }
     endTick(effects);

@@ -230,6 +230,9 @@ public final class LogNode implements Node {
 
     @Override
     public void tick(Tick tick, WireWriter keyRows, Plan plan) {
+      if (tick.isPlan()) {
+        env.level().follow(plan.level());
+      }
       records += tick.count();
       ledger.add(tick, keyRows);
       announcements.add(() -> readers.publish(tick));
@@ -404,6 +407,7 @@ public final class LogNode implements Node {
 
     @Override
     public void opened(Ledger ledger) {
+      env.level().follow(ledger.state().plan().level());
       nameCluster(ledger.state());
       gatherer.restart();
     }

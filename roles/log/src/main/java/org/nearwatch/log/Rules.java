@@ -3,6 +3,7 @@ package org.nearwatch.log;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.wire.Format;
+import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
@@ -12,7 +13,8 @@ import org.nearwatch.core.wire.WireWriter;
  * puts its own into every entry, so a change takes effect at the same entry on every node.
  *
  * <p>Whoever changes the ticks or verdicts that some entries give, as by tuning the admission or
- * the surge rule, must raise {@link #VERSION}, and keep the old way for the versions before.
+ * the surge rule, must raise {@link #KNOWN} at a new {@link FormatLevel}, and keep the old way for
+ * the versions before.
  *
  * @param version 1 has no checksum, and its entries name no rules; 2 has both; with 3 the mark of a
  *     leap says where that began; with 4 a request that has stored something stores no more; with 5
@@ -23,6 +25,7 @@ import org.nearwatch.core.wire.WireWriter;
  * @param retryWindow for how many records a retry key is remembered
  */
 record Rules(int version, int retryWindow) {
+  /** That of the first format level. Later ones come into force by the plan alone. */
   static final int VERSION = 8;
 
   private static final Format KNOWN = new Format("feed-rules", VERSION);
@@ -35,6 +38,16 @@ record Rules(int version, int retryWindow) {
   /** What holds until an entry names any: entries of version 1 went by each node's own setting. */
   static Rules unnamed(Settings settings) {
     return new Rules(1, settings.getInt(Setting.RETRY_WINDOW_POSITIONS));
+  }
+
+  /** What holds in their place at a level. A new leader may not have applied the finalize yet. */
+  Rules at(int level) {
+    return level == FormatLevel.FIRST ? this : new Rules(KNOWN.at(level).version(), retryWindow);
+  }
+
+  /** A checkpoint of an earlier release may lack what a replay of its entries would give. */
+  boolean giveEqualStates() {
+    return version >= VERSION;
   }
 
   boolean haveChecksum() {
@@ -76,7 +89,7 @@ record Rules(int version, int retryWindow) {
   /** Throws {@link Format.UnknownVersionException}, which stops the node, at a later version. */
   static Rules read(WireReader in) {
     int version = in.varint();
-    if (version < 1 || version > VERSION) {
+    if (version < 1 || version > KNOWN.version()) {
       throw KNOWN.refusal(version);
     }
     int retryWindow = in.varint();

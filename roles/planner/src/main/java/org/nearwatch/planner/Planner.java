@@ -12,6 +12,7 @@ import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.plan.Step;
+import org.nearwatch.core.plan.Upgrade;
 import org.nearwatch.placement.cost.CostModel;
 import org.nearwatch.placement.meter.LoadReport;
 import org.nearwatch.placement.meter.SplitAsk;
@@ -182,6 +183,7 @@ public final class Planner {
     EmptyGroups.addMissing(layout);
     steps.add(new Step.SetPlanner(self));
     steps.add(new Step.SetCopies(layout.copies));
+    steps.addAll(Upgrade.foundingSteps(roster));
     steps.addAll(layout.steps);
     grownTo = 0;
     lastCalm = now;

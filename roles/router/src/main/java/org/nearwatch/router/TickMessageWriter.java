@@ -30,7 +30,9 @@ public final class TickMessageWriter {
     out.varint(tick.wallMillis()).i32(tick.checksumBefore()).i32(tick.checksumAfter());
     out.list(
         routed.steps.stream()
-            .filter(step -> Arrays.stream(groups).anyMatch(step::retires))
+            .filter(
+                step ->
+                    step instanceof Step.SetLevel || Arrays.stream(groups).anyMatch(step::retires))
             .toList(),
         Step::write);
     writeItems(routed, choose(routed, groups));

@@ -98,7 +98,7 @@ class BadMessagesTest {
     cluster.node(router).kill();
     Env env = cluster.node(router).boot();
     Tap tap = new Tap(env.network());
-    cluster.start(router, new Env(env.loop(), tap, env.disk()));
+    cluster.start(router, env.with(tap));
     Matcher sound = cluster.matcher(1, 2);
     sound.awaitExact();
     int refused = 0;
@@ -182,6 +182,11 @@ class BadMessagesTest {
   private static final class DeafLink implements Link {
     @Override
     public void send(byte[] data, int from, int length) {}
+
+    @Override
+    public int version() {
+      return RouteProtocol.SERVICE.version();
+    }
 
     @Override
     public boolean isOpen() {

@@ -35,7 +35,7 @@ final class NarrowUplink implements Network {
   }
 
   Env env() {
-    return new Env(real.loop(), this, real.disk());
+    return real.with(this);
   }
 
   private void pulse() {
@@ -95,6 +95,11 @@ final class NarrowUplink implements Network {
     private void sendFirst() {
       byte[] message = unsent.remove();
       inner.send(message, 0, message.length);
+    }
+
+    @Override
+    public int version() {
+      return inner.version();
     }
 
     @Override

@@ -111,7 +111,7 @@ final class RoutingCluster {
         };
     Object loop =
         Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Loop.class}, slowly);
-    start(router, new Env((Loop) loop, env.network(), env.disk()));
+    start(router, env.with((Loop) loop));
   }
 
   long figure(NodeSpec router, String name) {

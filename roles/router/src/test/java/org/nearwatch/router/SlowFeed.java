@@ -36,7 +36,7 @@ final class SlowFeed implements Network {
   }
 
   Env env() {
-    return new Env(real.loop(), this, real.disk());
+    return real.with(this);
   }
 
   /** A negative gap lets nothing through. */

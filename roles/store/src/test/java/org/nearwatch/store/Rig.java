@@ -248,7 +248,7 @@ final class Rig {
             env.network().serve(service, acceptor);
           }
         };
-    return new Env(env.loop(), network, env.disk());
+    return env.with(network);
   }
 
   void restartOn(String store, SimDisk disk) {

@@ -96,6 +96,7 @@ class KeysIT {
             new Route("GET", "/v1/plan", "operate"),
             new Route("GET", "/metrics", "operate"),
             new Route("POST", "/v1/planner/resume", "operate"),
+            new Route("POST", "/v1/cluster/finalize", "operate"),
             new Route("POST", "/v1/nodes/x/drain", "operate"),
             new Route("DELETE", "/v1/nodes/x", "operate"));
     for (Route route : routes) {

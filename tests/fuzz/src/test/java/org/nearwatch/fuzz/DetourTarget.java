@@ -47,7 +47,7 @@ final class DetourTarget implements Target {
     SimWorld world = new SimWorld(1);
     Env env = world.node(SELF.address()).boot();
     Puppets puppets = new Puppets(env.loop(), new Tally());
-    Env fenced = new Env(env.loop(), new Fence(puppets), env.disk());
+    Env fenced = env.with(new Fence(puppets));
     var _ =
         new LogNode(
             fenced, CLUSTER, SELF, new ModelConsensus(world, 3).factory(env, SELF.address()));

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
-import org.nearwatch.core.io.Env;
 
 /**
  * One whole node, and all that it hears on all its links. The seeds are recorded in a working
@@ -52,7 +51,7 @@ final class LinksTarget implements Target {
               return env;
             }
             recorders.add(new Recorder(env));
-            return new Env(env.loop(), recorders.getLast(), env.disk());
+            return env.with(recorders.getLast());
           });
     }
     for (NodeSpec asker : cast) {
@@ -94,7 +93,7 @@ final class LinksTarget implements Target {
         cast.get(input.length == 0 ? 0 : Math.floorMod(input[0], cast.size())),
         env -> {
           puppets.add(new Puppets(env.loop(), stage.tally));
-          return new Env(env.loop(), puppets.getFirst(), env.disk());
+          return env.with(puppets.getFirst());
         });
     List<byte[]> parts = Parts.split(input, 1);
     for (byte[] part : parts.subList(1, parts.size())) {

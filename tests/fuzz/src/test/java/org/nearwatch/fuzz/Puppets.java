@@ -1,15 +1,14 @@
 package org.nearwatch.fuzz;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.LinkHandler;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.io.Network;
+import org.nearwatch.core.io.Services;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
@@ -22,7 +21,7 @@ final class Puppets implements Network {
   private final Dials dials = new Dials();
   private final Loop loop;
   private final Tally tally;
-  private final Map<String, Function<Link, LinkHandler>> services = new HashMap<>();
+  private final Services services = new Services();
   private final List<Puppet> links = new ArrayList<>();
 
   Puppets(Loop loop, Tally tally) {
@@ -32,7 +31,7 @@ final class Puppets implements Network {
 
   @Override
   public Link connect(Address address, Format service, LinkHandler handler) {
-    Puppet link = new Puppet(service.name(), dials.next(address, service));
+    Puppet link = new Puppet(service, dials.next(address, service));
     link.handler = handler;
     loop.execute(link::open);
     return link;
@@ -40,7 +39,7 @@ final class Puppets implements Network {
 
   @Override
   public void serve(Format service, Function<Link, LinkHandler> acceptor) {
-    services.put(service.name(), acceptor);
+    services.add(service, acceptor);
   }
 
   void play(Cue cue) {
@@ -74,23 +73,26 @@ final class Puppets implements Network {
         }
       }
     }
-    if (cue.peer() < Cue.CALLER || !services.containsKey(cue.service())) {
+    Services.Served served = services.find(cue.service());
+    if (cue.peer() < Cue.CALLER || served == null) {
       return other;
     }
-    Puppet accepted = new Puppet(cue.service(), cue.peer());
-    accepted.handler = services.get(cue.service()).apply(accepted);
+    Puppet accepted = new Puppet(served.format(), cue.peer());
+    accepted.handler = served.acceptor().apply(accepted);
     accepted.open();
     return accepted.isOpen() ? accepted : null;
   }
 
   private final class Puppet implements Link {
     final String service;
+    final int version;
     final int peer;
     LinkHandler handler;
     private boolean closed;
 
-    Puppet(String service, int peer) {
-      this.service = service;
+    Puppet(Format format, int peer) {
+      service = format.name();
+      version = format.version();
       this.peer = peer;
     }
 
@@ -113,6 +115,11 @@ final class Puppets implements Network {
       if (length < 1 || length > MAX_MESSAGE_BYTES) {
         throw new IllegalArgumentException("a message cannot have " + length + " bytes");
       }
+    }
+
+    @Override
+    public int version() {
+      return version;
     }
 
     @Override

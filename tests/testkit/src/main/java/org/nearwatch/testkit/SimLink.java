@@ -30,6 +30,7 @@ final class SimLink implements Link {
   private LinkHandler handler = (_, _) -> {};
   private @Nullable SimLink peer;
   private SimNetwork.@Nullable Tap tap;
+  private int version;
   private long unsentBytes;
   private long lastDueNanos;
   private long heardAtMillis;
@@ -48,7 +49,9 @@ final class SimLink implements Link {
     handler = listener;
   }
 
-  void join(SimLink accepted, SimNetwork.@Nullable Tap shared) {
+  void join(SimLink accepted, int agreed, SimNetwork.@Nullable Tap shared) {
+    version = agreed;
+    accepted.version = agreed;
     tap = shared;
     accepted.tap = shared;
     peer = accepted;
@@ -93,6 +96,11 @@ final class SimLink implements Link {
   @Override
   public boolean isOpen() {
     return open && !closed;
+  }
+
+  @Override
+  public int version() {
+    return version;
   }
 
   @Override

@@ -5,12 +5,13 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.LinkHandler;
+import org.nearwatch.core.io.Services;
 import org.nearwatch.core.wire.Format;
 
 /** Links with seeded delays. A cut holds messages back, as TCP would, until the link times out. */
@@ -122,16 +123,20 @@ public final class SimNetwork {
       world.after(200, () -> knock(link, caller, address, service));
       return;
     }
-    Function<Link, LinkHandler> acceptor = callee == null ? null : callee.acceptor(service);
-    if (callee == null || acceptor == null) {
+    Services.Served served = callee == null ? null : callee.served(service.name());
+    OptionalInt version =
+        served == null
+            ? OptionalInt.empty()
+            : served.format().agree(service.oldest(), service.version());
+    if (callee == null || served == null || version.isEmpty()) {
       link.fail();
       return;
     }
     SimLink accepted = new SimLink(world, callee, caller.address());
     links.add(accepted);
     Supplier<Tap> tap = taps.get(service.name());
-    link.join(accepted, tap == null ? null : tap.get());
-    callee.run(() -> accepted.accept(acceptor));
+    link.join(accepted, version.getAsInt(), tap == null ? null : tap.get());
+    callee.run(() -> accepted.accept(served.acceptor()));
   }
 
   void forget(SimLink link) {

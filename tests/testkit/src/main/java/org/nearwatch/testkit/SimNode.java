@@ -1,9 +1,12 @@
 package org.nearwatch.testkit;
 
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
+import org.nearwatch.core.wire.Format;
+import org.nearwatch.core.wire.FormatLevel;
 
 /** A place for a process: its address and its disk, which outlive each run of it. */
 public final class SimNode {
@@ -12,6 +15,8 @@ public final class SimNode {
   private SimDisk disk = new SimDisk();
   private @Nullable SimProcess process;
   private long clockOffsetMillis;
+  private int newestLevel = FormatLevel.ofThisRelease().newest();
+  private @Nullable Consumer<String> stopped;
 
   SimNode(SimWorld world, Address address) {
     this.world = world;
@@ -32,11 +37,28 @@ public final class SimNode {
     disk = replacement;
   }
 
+  /**
+   * Has later processes play a release that knows so many format levels. One that meets a later
+   * format ends, and {@code whenStopped} hears why. Without this call, that fails the test.
+   */
+  public void install(int levels, Consumer<String> whenStopped) {
+    newestLevel = levels;
+    stopped = whenStopped;
+  }
+
+  void refuse(Format.UnknownVersionException refusal) {
+    if (stopped == null) {
+      throw refusal;
+    }
+    stopped.accept(String.valueOf(refusal.getMessage()));
+    kill();
+  }
+
   /** Starts a new process. Build the node's logic on the result. */
   public Env boot() {
     requireDown();
     process = new SimProcess(world, this);
-    return new Env(process, process, disk);
+    return new Env(process, process, disk, new FormatLevel(newestLevel));
   }
 
   public boolean isRunning() {

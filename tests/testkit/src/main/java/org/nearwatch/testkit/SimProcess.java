@@ -2,8 +2,6 @@ package org.nearwatch.testkit;
 
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -14,6 +12,7 @@ import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.LinkHandler;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.io.Network;
+import org.nearwatch.core.io.Services;
 import org.nearwatch.core.wire.Format;
 
 /** One run of a node. Its tasks wait while it is paused, and vanish when it ends. */
@@ -24,7 +23,7 @@ final class SimProcess implements Loop, Network {
   private final SimWorld world;
   private final SimNode node;
   private final RandomGenerator random;
-  private final Map<Format, Function<Link, LinkHandler>> services = new HashMap<>();
+  private final Services services = new Services();
   private final Queue<Runnable> held = new ArrayDeque<>();
   private boolean paused;
   private boolean ended;
@@ -67,8 +66,8 @@ final class SimProcess implements Loop, Network {
     held.clear();
   }
 
-  @Nullable Function<Link, LinkHandler> acceptor(Format service) {
-    return services.get(service);
+  Services.@Nullable Served served(String service) {
+    return services.find(service);
   }
 
   /** Runs a task now, after any that a pause has held back. */
@@ -83,6 +82,8 @@ final class SimProcess implements Loop, Network {
       } catch (SimDisk.Interruption interruption) {
         node.disk().crashAfter(0, null);
         interruption.crash.run();
+      } catch (Format.UnknownVersionException refusal) {
+        node.refuse(refusal);
       }
     }
   }
@@ -150,7 +151,7 @@ final class SimProcess implements Loop, Network {
 
   @Override
   public void serve(Format service, Function<Link, LinkHandler> acceptor) {
-    services.put(service, acceptor);
+    services.add(service, acceptor);
   }
 
   private final class SimTimer implements Timer {

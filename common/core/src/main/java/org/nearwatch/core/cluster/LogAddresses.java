@@ -74,7 +74,7 @@ public final class LogAddresses {
             env.network().keepsLogOf(cluster, vouched);
           }
         };
-    return new Env(env.loop(), network, env.disk());
+    return env.with(network);
   }
 
   /** Fails if another log node answers, which shows where that one is now. */

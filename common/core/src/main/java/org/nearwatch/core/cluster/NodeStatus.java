@@ -7,6 +7,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Address;
+import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
@@ -14,6 +15,7 @@ import org.nearwatch.core.wire.WireWriter;
  * What a node says of itself.
  *
  * @param version the release that it runs; empty if that is not known
+ * @param newestLevel the highest {@link FormatLevel} that this release knows
  * @param ready it is caught up and can do its job
  * @param leader it leads the log, or is the acting planner
  * @param position how far it has followed the feed
@@ -39,6 +41,7 @@ import org.nearwatch.core.wire.WireWriter;
 public record NodeStatus(
     NodeSpec node,
     String version,
+    int newestLevel,
     boolean ready,
     boolean leader,
     long position,
@@ -95,7 +98,8 @@ public record NodeStatus(
 
   void writeWithoutFigures(WireWriter out) {
     node.write(out);
-    out.string(version).bool(ready).bool(leader).varint(position).varint(durablePosition);
+    out.string(version).varint(newestLevel);
+    out.bool(ready).bool(leader).varint(position).varint(durablePosition);
     // The live groups are most of what the log's leader sends in a roster.
     out.varint(liveGroups.length);
     for (int i = 0; i < liveGroups.length; i++) {
@@ -116,7 +120,7 @@ public record NodeStatus(
 
   static Builder readWithoutFigures(WireReader in) {
     Builder status = new Builder(NodeSpec.read(in)).version(in.string());
-    status.ready(in.bool()).leader(in.bool());
+    status.newestLevel(in.varint()).ready(in.bool()).leader(in.bool());
     status.position(in.varlong()).durablePosition(in.varlong());
     int[] groups = new int[in.count(3)];
     int[] bytes = new int[groups.length];
@@ -145,6 +149,7 @@ public record NodeStatus(
     return new NodeStatus(
         node,
         version,
+        newestLevel,
         ready,
         leader,
         position,
@@ -171,6 +176,7 @@ public record NodeStatus(
     private final SortedMap<String, Double> figures = new TreeMap<>();
     private final List<Trouble> troubles = new ArrayList<>();
     private String version = "";
+    private int newestLevel = FormatLevel.FIRST;
     private List<Address> unanswered = List.of();
     private boolean ready;
     private boolean leader;
@@ -194,6 +200,11 @@ public record NodeStatus(
 
     public Builder version(String value) {
       version = value;
+      return this;
+    }
+
+    public Builder newestLevel(int value) {
+      newestLevel = value;
       return this;
     }
 
@@ -293,6 +304,7 @@ public record NodeStatus(
       return new NodeStatus(
           node,
           version,
+          newestLevel,
           ready,
           leader,
           position,

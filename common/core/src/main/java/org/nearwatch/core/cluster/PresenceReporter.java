@@ -48,12 +48,12 @@ public final class PresenceReporter {
       Line line = new Line(env.loop(), logsUp, () -> hungUp.accept(log));
       boards.add(new Redial(env, () -> log, PresenceBoard.REPORTS, line));
     }
-    env.loop().every(PERIOD_MILLIS, () -> send(env.loop(), self, node, boards));
+    env.loop().every(PERIOD_MILLIS, () -> send(env, self, node, boards));
   }
 
-  private static void send(Loop loop, NodeSpec self, Node node, List<Redial> boards) {
-    NodeStatus.Builder status = new NodeStatus.Builder(self);
-    node.report(status.figure(CLOCK, loop.wallMillis()).figure(LOGS_LISTED, boards.size()));
+  private static void send(Env env, NodeSpec self, Node node, List<Redial> boards) {
+    NodeStatus.Builder status = new NodeStatus.Builder(self).newestLevel(env.level().newest());
+    node.report(status.figure(CLOCK, env.loop().wallMillis()).figure(LOGS_LISTED, boards.size()));
     WireWriter message = new WireWriter(512);
     status.build().write(message);
     boards.stream().filter(Redial::isWritable).forEach(board -> board.send(message));

@@ -25,6 +25,9 @@ public interface Link {
 
   boolean isOpen();
 
+  /** The version of the service that both ends speak. It is known once the link has opened. */
+  int version();
+
   /** The name of the log node that has accepted this link, and otherwise empty. */
   default String answeredBy() {
     return "";

@@ -4,8 +4,8 @@ import java.util.function.Function;
 import org.nearwatch.core.wire.Format;
 
 /**
- * Links between nodes. A service is named by the {@link Format} of its messages, and a link to a
- * service or version that the other side lacks is refused.
+ * Links between nodes. A service is named by the {@link Format} of its messages. A link speaks the
+ * newest version that both sides have, and is refused if there is none.
  */
 public interface Network {
   /**

@@ -16,7 +16,7 @@ public final class Redial {
 
   private final Env env;
   private final Supplier<Address> target;
-  private final Format service;
+  private final Supplier<Format> service;
   private final LinkHandler handler;
   private @Nullable Link link;
   private Loop.@Nullable Timer retry;
@@ -24,6 +24,11 @@ public final class Redial {
 
   /** Starts dialling. {@code target} is asked before each try, so it may take turns. */
   public Redial(Env env, Supplier<Address> target, Format service, LinkHandler handler) {
+    this(env, target, () -> service, handler);
+  }
+
+  /** The same, and {@code service} is asked after each {@code target}. */
+  public Redial(Env env, Supplier<Address> target, Supplier<Format> service, LinkHandler handler) {
     this.env = env;
     this.target = target;
     this.service = service;
@@ -64,7 +69,7 @@ public final class Redial {
   }
 
   private void dial() {
-    link = env.network().connect(target.get(), service, new Relay());
+    link = env.network().connect(target.get(), service.get(), new Relay());
   }
 
   private final class Relay implements LinkHandler {

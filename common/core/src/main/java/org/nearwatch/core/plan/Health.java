@@ -361,7 +361,7 @@ public final class Health {
     return groups + " of " + plan.groups().size() + " groups";
   }
 
-  private static String are(List<String> names) {
+  static String are(List<String> names) {
     return listed(names) + (names.size() == 1 ? " is" : " are");
   }
 

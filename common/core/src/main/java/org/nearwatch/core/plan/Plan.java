@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
@@ -29,6 +30,7 @@ import org.nearwatch.core.wire.WireWriter;
  * @param events the latest splits, merges and moves, oldest first
  * @param losses what operators have given up
  * @param shards those of the store, by number; none in a cluster that has no store
+ * @param level the {@link FormatLevel} that every node writes
  */
 public record Plan(
     long version,
@@ -44,7 +46,8 @@ public record Plan(
     long moves,
     List<Event> events,
     Losses losses,
-    List<Shard> shards) {
+    List<Shard> shards,
+    int level) {
 
   // The bits of one byte. A plan that has no losses, annex or store does not write them.
   private static final int PAUSED = 1;
@@ -53,6 +56,7 @@ public record Plan(
   private static final int HAS_RESCUES = 8;
   private static final int HAS_STORE = 16;
   private static final int HAS_REBUILT = 32;
+  private static final int HAS_LEVEL = 64;
 
   /** Before the first change: no lanes, so no subscription can be admitted. */
   public static final Plan EMPTY =
@@ -70,7 +74,7 @@ public record Plan(
           List.of(),
           Losses.NONE);
 
-  /** A plan with no annex and no store. */
+  /** A plan with no annex and no store, at the first level. */
   public Plan(
       long version,
       long position,
@@ -98,7 +102,8 @@ public record Plan(
         moves,
         events,
         losses,
-        List.of());
+        List.of(),
+        FormatLevel.FIRST);
   }
 
   /** What was done at a position, and why. */
@@ -196,7 +201,12 @@ public record Plan(
     flags |= hasStore() ? HAS_STORE : 0;
     List<Group> rebuilt = groups.values().stream().filter(Group::rebuilt).toList();
     flags |= rebuilt.isEmpty() ? 0 : HAS_REBUILT;
-    out.varint(nextGroupId).varint(copies).u8(flags).string(planner).varint(moves);
+    flags |= level > FormatLevel.FIRST ? HAS_LEVEL : 0;
+    out.varint(nextGroupId).varint(copies).u8(flags);
+    if (level > FormatLevel.FIRST) {
+      out.varint(level);
+    }
+    out.string(planner).varint(moves);
     out.list(
         events,
         (event, _) -> out.varint(event.position()).string(event.action()).string(event.reason()));
@@ -225,9 +235,11 @@ public record Plan(
     int nextGroupId = in.varint();
     int copies = in.varint();
     int flags = in.u8();
-    if (flags > (PAUSED | HAS_LOSSES | HAS_ANNEX | HAS_RESCUES | HAS_STORE | HAS_REBUILT)) {
+    if (flags
+        > (PAUSED | HAS_LOSSES | HAS_ANNEX | HAS_RESCUES | HAS_STORE | HAS_REBUILT | HAS_LEVEL)) {
       throw new MalformedException("a plan has unknown flags");
     }
+    int level = (flags & HAS_LEVEL) == 0 ? FormatLevel.FIRST : in.varint();
     String planner = in.string();
     long moves = in.varlong();
     List<Event> events = in.list(_ -> new Event(in.varlong(), in.string(), in.string()));
@@ -259,6 +271,7 @@ public record Plan(
         moves,
         events,
         losses,
-        List.copyOf(shards));
+        List.copyOf(shards),
+        level);
   }
 }

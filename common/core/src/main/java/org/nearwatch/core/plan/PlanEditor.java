@@ -42,6 +42,7 @@ final class PlanEditor {
   private boolean paused;
   private String planner;
   private long moves;
+  private int level;
 
   PlanEditor(Plan base, long position) {
     this.base = base;
@@ -58,6 +59,7 @@ final class PlanEditor {
     moves = base.moves();
     losses = base.losses();
     annex = base.annex();
+    level = base.level();
   }
 
   Plan apply(PlanChange change) throws RejectedException {
@@ -98,7 +100,8 @@ final class PlanEditor {
         moves,
         List.copyOf(events.subList(Math.max(0, events.size() - EVENTS_KEPT), events.size())),
         losses.after(position, base.wholeLanes(), givenUp.values(), groups),
-        List.copyOf(shards));
+        List.copyOf(shards),
+        level);
   }
 
   private void apply(Step step) throws RejectedException {
@@ -154,7 +157,16 @@ final class PlanEditor {
       case Step.SetPaused(boolean value) -> paused = value;
       case Step.SetCopies(int value) -> copies = value;
       case Step.SetPlanner(String name) -> planner = name;
+      case Step.SetLevel(int value) -> setLevel(value);
     }
+  }
+
+  private void setLevel(int value) throws RejectedException {
+    require(value >= level, "the format level cannot fall");
+    if (value > level && !base.lanes().isEmpty()) {
+      note("raise the format level to " + value, "an upgrade was finalized");
+    }
+    level = value;
   }
 
   private void foundStore(List<List<String>> holders) throws RejectedException {

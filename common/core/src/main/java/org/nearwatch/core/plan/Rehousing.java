@@ -129,6 +129,7 @@ public final class Rehousing {
         old.moves(),
         old.events(),
         old.losses(),
-        shards);
+        shards,
+        old.level());
   }
 }

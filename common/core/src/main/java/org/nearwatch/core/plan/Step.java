@@ -1,6 +1,7 @@
 package org.nearwatch.core.plan;
 
 import java.util.List;
+import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
@@ -75,6 +76,16 @@ public sealed interface Step {
   /** Names the acting planner. */
   record SetPlanner(String name) implements Step {}
 
+  /** Raises the {@link FormatLevel}, or leaves it as it is. */
+  record SetLevel(int level) implements Step {}
+
+  /** To be called before any record after this step is used, since that may be of a new level. */
+  default void raise(FormatLevel own) {
+    if (this instanceof SetLevel(int level)) {
+      own.reach(level);
+    }
+  }
+
   /** Whether this step ends the life of a group. */
   default boolean retires(int group) {
     return (this instanceof SplitGroup split && split.group() == group)
@@ -103,6 +114,7 @@ public sealed interface Step {
           out.u8(6).varint(group).string(matcher).bool(endsMove);
       case SetPaused(boolean paused) -> out.u8(7).bool(paused);
       case SetCopies(int copies) -> out.u8(8).varint(copies);
+      case SetLevel(int level) -> out.u8(15).varint(level);
       case SetPlanner(String name) -> out.u8(9).string(name);
       case GiveUp(int group, int fresh, Rescue rescue) when rescue.equals(Rescue.NONE) ->
           out.u8(10).varint(group).varint(fresh);
@@ -145,6 +157,7 @@ public sealed interface Step {
       case 12 -> new CloseLanes(in.varlong());
       case 13 -> new LeaptEarlier(in.varlong(), in.varlong());
       case 14 -> new GiveUp(in.varint(), in.varint(), Rescue.read(in));
+      case 15 -> new SetLevel(in.varint());
       case 20 -> new FoundStore(in.list(_ -> in.list(WireReader::string)));
       case 21 -> new AddShardCopy(in.varint(), in.string(), in.string());
       case 22 -> new DropShardCopy(in.varint(), in.string());

@@ -83,7 +83,7 @@ public final class Trunks {
             thread.network().serve(service, acceptor);
           }
         };
-    return new Berth(new Env(thread.loop(), channels, thread.disk()), inbox);
+    return new Berth(thread.with(channels), inbox);
   }
 
   private Trunk trunkTo(Address address, Format service) {
@@ -157,7 +157,8 @@ public final class Trunks {
 
     private void announce(Channel channel) {
       send(channel, NOTHING);
-      channel.hand(channel::open, Inbox.News.LINK);
+      int version = link.version();
+      channel.hand(() -> channel.open(version), Inbox.News.LINK);
     }
 
     private void receive(int number, WireReader frame) {
@@ -179,6 +180,7 @@ public final class Trunks {
     private final LinkHandler handler;
     private boolean open;
     private boolean closed;
+    private int version;
 
     // These belong to the owner's loop.
     private @Nullable Trunk trunk;
@@ -202,6 +204,11 @@ public final class Trunks {
       return open;
     }
 
+    @Override
+    public int version() {
+      return version;
+    }
+
     /** Requests are few and small, so a channel does not tell of congestion. */
     @Override
     public boolean isWritable() {
@@ -215,8 +222,9 @@ public final class Trunks {
       onTrunk(Trunk::close);
     }
 
-    void open() {
+    void open(int agreed) {
       if (!closed) {
+        version = agreed;
         open = true;
         handler.onOpen(this);
       }

@@ -30,6 +30,8 @@ final class ClusterMetrics {
     put("cluster_healthy", Labels.EMPTY, view.problems().isEmpty());
     put("cluster_fresh", Labels.EMPTY, view.fresh());
     put("cluster_planner_paused", Labels.EMPTY, view.plan().paused());
+    put("cluster_format_level", Labels.EMPTY, view.plan().level());
+    put("cluster_upgrading", Labels.EMPTY, view.upgrade().isUnfinished());
     put("cluster_position", Labels.EMPTY, (double) view.position());
     put("cluster_groups", Labels.EMPTY, view.plan().groups().size());
     put("cluster_copies", Labels.EMPTY, view.plan().copies());
@@ -47,6 +49,7 @@ final class ClusterMetrics {
         NodeStatus status = sighting.status();
         status.figures().forEach((name, value) -> put("node_" + name, labels, value));
         put("node_version", labels.add("version", status.version()), 1);
+        put("node_newest_format_level", labels, status.newestLevel());
         put("node_ready", labels, status.ready());
         put("node_leader", labels, status.leader());
         put("node_position", labels, (double) status.position());

@@ -29,6 +29,7 @@ enum Endpoint {
   CHANGES("GET /v1/changes?after&part&every_ms&lastEventId&run", Right.CHANGES),
   FEED("GET /v1/feed?after&limit&run", OPERATE),
   CLUSTER("GET /v1/cluster", OPERATE),
+  FINALIZE("POST /v1/cluster/finalize", OPERATE),
   PLAN("GET /v1/plan", OPERATE),
   PAUSE("POST /v1/planner/pause", OPERATE),
   RESUME("POST /v1/planner/resume", OPERATE),

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
@@ -116,6 +117,12 @@ final class OperatorCalls {
         });
   }
 
+  void finalizeUpgrade(Exchange exchange) {
+    ObjLongConsumer<Integer> done =
+        (level, position) -> confirm(exchange, position, ",\"format_level\":" + level);
+    order(exchange, () -> node.finalizeUpgrade(done, exchange::fail));
+  }
+
   void giveUp(Exchange exchange, String groups) {
     List<Integer> named =
         groups.equals("lost")
@@ -129,11 +136,7 @@ final class OperatorCalls {
         () ->
             node.giveUp(
                 named,
-                (given, position) -> {
-                  JsonOut out = new JsonOut().raw("{\"position\":").number(position);
-                  out.raw(",\"groups\":" + given + "}\n");
-                  exchange.answer(200, Exchange.JSON, out.toBytes());
-                },
+                (given, position) -> confirm(exchange, position, ",\"groups\":" + given),
                 exchange::fail));
   }
 
@@ -159,14 +162,12 @@ final class OperatorCalls {
   private void change(Exchange exchange, Function<Plan, List<Step>> edit) {
     order(
         exchange,
-        () ->
-            node.changePlan(
-                edit,
-                position -> {
-                  JsonOut out = new JsonOut().raw("{\"position\":").number(position).raw("}\n");
-                  exchange.answer(200, Exchange.JSON, out.toBytes());
-                },
-                exchange::fail));
+        () -> node.changePlan(edit, position -> confirm(exchange, position, ""), exchange::fail));
+  }
+
+  private static void confirm(Exchange exchange, long position, String moreFields) {
+    JsonOut out = new JsonOut().raw("{\"position\":").number(position).raw(moreFields + "}\n");
+    exchange.answer(200, Exchange.JSON, out.toBytes());
   }
 
   /** An order has no key, so one that its caller has given up could undo a later one. */

@@ -23,6 +23,7 @@ import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Shard;
 import org.nearwatch.core.plan.Split;
+import org.nearwatch.core.plan.Upgrade;
 import org.nearwatch.core.plan.WeakSpots;
 import org.nearwatch.gateway.ClusterView;
 
@@ -67,6 +68,9 @@ public final class ClusterJson {
     problems.forEach(root.putArray("problems")::add);
     view.lost().forEach(root.putArray("lost_groups")::add);
     WeakSpots.warnings(plan).forEach(root.putArray("warnings")::add);
+    Upgrade upgrade = view.upgrade();
+    upgrade.warning().ifPresent(root.withArrayProperty("warnings")::add);
+    root.put("format_level", upgrade.level()).put("upgrading", upgrade.isUnfinished());
     ArrayNode nodes = root.putArray("nodes");
     view.nodes().values().forEach(node -> node(nodes.addObject(), node, view));
     return withEvents(root, view);
@@ -105,6 +109,9 @@ public final class ClusterJson {
     }
     if (!status.version().isEmpty()) {
       out.put("version", status.version());
+    }
+    if (sighting != null) {
+      out.put("newest_format_level", status.newestLevel());
     }
     if (up && !status.troubles().isEmpty()) {
       status.troubles().stream().map(Trouble::words).forEach(out.putArray("problems")::add);

@@ -43,6 +43,11 @@ record BridgedNetwork(Executor own, Executor simulated, Network network) impleme
     }
 
     @Override
+    public int version() {
+      return inner.version();
+    }
+
+    @Override
     public boolean isOpen() {
       return open && !closed;
     }

@@ -95,9 +95,7 @@ final class TestCluster implements AutoCloseable {
     long bornAt = log.propose(new PlanChange(0, steps)).position();
     startMatcher(log.spec(), bornAt);
     Env env = world.node(GATEWAY.address()).boot();
-    node =
-        new GatewayNode(
-            new Env(shareable(env.loop()), env.network(), env.disk()), log.spec(), GATEWAY);
+    node = new GatewayNode(env.with(shareable(env.loop())), log.spec(), GATEWAY);
     PresenceReporter.start(env, log.spec(), GATEWAY, node);
     PresenceReporter.start(
         world.node(LOST.address()).boot(),
@@ -115,7 +113,7 @@ final class TestCluster implements AutoCloseable {
             thread -> {
               eventLoops.add(thread);
               Loop own = runtime.envOn(thread).loop();
-              return new Env(own, new BridgedNetwork(own, node.loop(), env.network()), env.disk());
+              return env.with(own).with(new BridgedNetwork(own, node.loop(), env.network()));
             },
             GATEWAY,
             keys,

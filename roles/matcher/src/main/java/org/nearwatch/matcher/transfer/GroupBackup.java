@@ -39,7 +39,7 @@ public record GroupBackup(long position, List<String> files) {
       long leastPosition,
       Consumer<@Nullable GroupBackup> done) {
     Corner corner = new Corner(env.disk(), serial);
-    Env own = new Env(env.loop(), env.network(), corner);
+    Env own = env.with(corner);
     Consumer<Download.Outcome> ended =
         outcome -> {
           if (outcome == Download.Failure.OWN_DISK) {

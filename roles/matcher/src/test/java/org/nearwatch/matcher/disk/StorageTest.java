@@ -650,7 +650,7 @@ class StorageTest {
   private Storage open() {
     List<Storage> opened = new ArrayList<>();
     Env env = node.boot();
-    Storage.open(new Env(env.loop(), env.network(), closing(env.disk())), opened::add);
+    Storage.open(env.with(closing(env.disk())), opened::add);
     world.await("the storage", 1000, () -> !opened.isEmpty());
     return opened.getFirst();
   }
