@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaField;
+import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,6 +23,12 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.Roster;
+import org.nearwatch.core.cluster.RosterClient;
+import org.nearwatch.core.cluster.Signal;
+import org.nearwatch.core.wire.Format;
+import org.nearwatch.core.wire.FormatLevel;
 
 class ArchitectureTest {
   private static final String ROOT = "org.nearwatch.";
@@ -122,6 +131,37 @@ class ArchitectureTest {
     }
     assertThat(names).contains("Engine.java", "CheckPromises.java");
     assertThat(names).filteredOn(name -> Collections.frequency(names, name) > 1).isEmpty();
+  }
+
+  @Test
+  void nodesActOnlyOnTheFiguresThatAreSignals() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages("..gateway.json", "..gateway.http", "..lab..")
+        .and()
+        .doNotBelongToAnyOf(Roster.class, RosterClient.class)
+        .should()
+        .callMethod(NodeStatus.class, "figures")
+        .check(CLASSES);
+  }
+
+  /** Nodes of 0.4.0 go by these. A change needs {@link Format#raisedAt}, or another signal. */
+  @Test
+  void theFirstFormatLevelStaysAsItWasReleased() throws Exception {
+    List<String> found = new ArrayList<>();
+    for (JavaClass type : CLASSES) {
+      for (JavaField each : type.getFields()) {
+        if (each.getRawType().isEquivalentTo(Format.class)
+            && each.getModifiers().contains(JavaModifier.STATIC)) {
+          Field field = each.reflect();
+          field.setAccessible(true);
+          Format format = ((Format) field.get(null)).at(FormatLevel.FIRST);
+          found.add(format.name() + " " + format.version());
+        }
+      }
+    }
+    Stream.of(Signal.values()).forEach(signal -> found.add("signal " + signal.label()));
+    assertThat(found).containsAll(Files.readAllLines(Path.of("src/test/format-level-1.txt")));
   }
 
   private static String moduleOf(JavaClass type) {

@@ -9,6 +9,7 @@ import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Member;
@@ -223,7 +224,7 @@ public final class RouteClient {
   public void report(NodeStatus.Builder status) {
     status
         .figure("route_records_total", recordsReceived)
-        .figure("route_lag_millis", lagMillis)
+        .figure(Signal.ROUTE_LAG_MILLIS, lagMillis)
         .figure("ticks_dealt_again_total", pool.dealtAgain())
         .figure("narrowed_boxes_total", publisher.boxesSent());
   }

@@ -8,6 +8,7 @@ import java.lang.management.MemoryType;
 import java.nio.file.Path;
 import org.nearwatch.core.cluster.Node;
 import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.io.Loop;
 
 /** Adds the figures that every process has to a role's own. */
@@ -65,9 +66,9 @@ public final class ProcessFigures implements Node {
             .sum();
     status
         .figure("uptime_seconds", ManagementFactory.getRuntimeMXBean().getUptime() / 1e3)
-        .figure("cpu_seconds_total", system.getProcessCpuTime() / 1e9)
-        .figure("machine_cores", machineCores)
-        .figure("loop_cpu_seconds_total", loop.cpuNanos() / 1e9)
+        .figure(Signal.CPU_SECONDS_TOTAL, system.getProcessCpuTime() / 1e9)
+        .figure(Signal.MACHINE_CORES, machineCores)
+        .figure(Signal.LOOP_CPU_SECONDS_TOTAL, loop.cpuNanos() / 1e9)
         .figure("loop_stalls_total", stalls)
         .figure("loop_stalled_seconds_total", stalledMillis / 1e3)
         .figure("gc_pause_seconds_total", pausedMillis / 1e3)

@@ -4,8 +4,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Role;
-import org.nearwatch.core.cluster.Room;
 import org.nearwatch.core.cluster.Roster;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
@@ -49,9 +49,7 @@ final class FullDisks {
   }
 
   private static boolean isFull(Roster.@Nullable Sighting sighting) {
-    return sighting != null
-        && sighting.up()
-        && sighting.status().figures().getOrDefault(Room.SHEDDING, 0.0) > 0;
+    return sighting != null && sighting.up() && sighting.status().get(Signal.DISK_SHEDDING) > 0;
   }
 
   /** Why a request with posts is refused, or null if it is not. */

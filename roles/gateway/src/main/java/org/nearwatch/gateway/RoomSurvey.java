@@ -19,6 +19,7 @@ import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Room;
 import org.nearwatch.core.cluster.Roster;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
 
@@ -62,13 +63,14 @@ record RoomSurvey(double used, List<Limit> limits) {
         return null;
       }
       NodeStatus fullest =
-          Collections.min(up, Comparator.comparingDouble(status -> figure(status, Room.LEFT)));
+          Collections.min(
+              up, Comparator.comparingDouble(status -> status.get(Signal.ROOM_LEFT_BYTES)));
       return new Routers(
           new Limit(
               Role.ROUTER,
               null,
               Room.HEAP,
-              figure(fullest, Room.LEFT),
+              fullest.get(Signal.ROOM_LEFT_BYTES),
               "the heap of " + fullest.node().name() + " is full",
               "give every router more heap"),
           position.getAsLong());
@@ -87,7 +89,7 @@ record RoomSurvey(double used, List<Limit> limits) {
     Map<String, NodeStatus> nodes = new TreeMap<>();
     for (Member member : plan.withRole(role)) {
       Roster.Sighting sighting = roster.get(member.name());
-      if (sighting != null && sighting.up() && sighting.status().figures().containsKey(Room.LEFT)) {
+      if (sighting != null && sighting.up() && sighting.status().says(Signal.ROOM_LEFT_BYTES)) {
         nodes.put(member.name(), sighting.status());
       }
     }
@@ -129,23 +131,23 @@ record RoomSurvey(double used, List<Limit> limits) {
     List<Limit> limits = new ArrayList<>();
     for (Member member : plan.withRole(Role.MATCHER)) {
       String name = member.name();
-      Map<String, Double> said = lastSaid(roster, name);
+      NodeStatus said = lastSaid(roster, member);
       String cause = "the heap of " + name + " is full";
-      if (roster.isUp(name) && said.containsKey(Room.LEFT)) {
-        limits.add(Limit.ofMatchers(name, Room.HEAP, said.get(Room.LEFT), cause));
+      if (roster.isUp(name) && said.says(Signal.ROOM_LEFT_BYTES)) {
+        limits.add(Limit.ofMatchers(name, Room.HEAP, said.get(Signal.ROOM_LEFT_BYTES), cause));
       }
-      if (roster.isUp(name) && said.containsKey(Room.GROUP_LEFT)) {
+      if (roster.isUp(name) && said.says(Signal.GROUP_ROOM_LEFT_BYTES)) {
         limits.add(
             new Limit(
                 Role.MATCHER,
                 name,
                 Room.HEAP,
-                said.get(Room.GROUP_LEFT),
+                said.get(Signal.GROUP_ROOM_LEFT_BYTES),
                 "the heap of " + name + " is full, but for the room to split its largest group",
                 "see that a planner is running and not paused, or give the matchers more heap"));
       }
       if (held.containsKey(name)) {
-        double room = said.getOrDefault(Room.HEAP.roomFigure(), meanRoom);
+        double room = said.get(Room.HEAP.roomFigure(), meanRoom);
         limits.add(Limit.ofMatchers(name, Room.HEAP, room - held.get(name), cause));
       }
     }
@@ -164,10 +166,10 @@ record RoomSurvey(double used, List<Limit> limits) {
     List<Limit> limits = new ArrayList<>();
     for (Member member : plan.withRole(Role.MATCHER)) {
       String name = member.name();
-      Map<String, Double> said = lastSaid(roster, name);
-      double room = said.getOrDefault(Room.DISK.roomFigure(), mean);
-      if (said.getOrDefault("disk_failing", 0.0) == 0 && room >= mean / 2) {
-        double now = roster.isUp(name) ? said.getOrDefault(Room.DISK.needFigure(), 0.0) : 0;
+      NodeStatus said = lastSaid(roster, member);
+      double room = said.get(Room.DISK.roomFigure(), mean);
+      if (said.get(Signal.DISK_FAILING) == 0 && room >= mean / 2) {
+        double now = roster.isUp(name) ? said.get(Room.DISK.needFigure()) : 0;
         double left = room - Math.max(now, held.getOrDefault(name, 0.0));
         limits.add(Limit.ofMatchers(name, Room.DISK, left, "the disk of " + name + " is full"));
       }
@@ -175,17 +177,13 @@ record RoomSurvey(double used, List<Limit> limits) {
     return limits;
   }
 
-  private static Map<String, Double> lastSaid(Roster roster, String name) {
-    Roster.Sighting sighting = roster.get(name);
-    return sighting == null ? Map.of() : sighting.status().figures();
+  private static NodeStatus lastSaid(Roster roster, Member member) {
+    Roster.Sighting sighting = roster.get(member.name());
+    return sighting == null ? new NodeStatus.Builder(member.node()).build() : sighting.status();
   }
 
-  private static double sum(Map<String, NodeStatus> matchers, String figure) {
-    return matchers.values().stream().mapToDouble(status -> figure(status, figure)).sum();
-  }
-
-  private static double figure(NodeStatus status, String name) {
-    return status.figures().getOrDefault(name, 0.0);
+  private static double sum(Map<String, NodeStatus> matchers, Signal figure) {
+    return matchers.values().stream().mapToDouble(status -> status.get(figure)).sum();
   }
 
   private static List<Bin> bins(Plan plan, Map<String, NodeStatus> matchers, Room room) {
@@ -196,7 +194,7 @@ record RoomSurvey(double used, List<Limit> limits) {
     // A drain waits while too few matchers would be left.
     for (Member member : staying.size() < plan.copies() ? all : staying) {
       NodeStatus status = matchers.get(member.name());
-      double bytes = status == null ? mean : figure(status, room.roomFigure());
+      double bytes = status == null ? mean : status.get(room.roomFigure());
       bins.add(new Bin(member.node(), status != null, bytes));
     }
     return bins;

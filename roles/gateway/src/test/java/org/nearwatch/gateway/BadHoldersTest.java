@@ -12,8 +12,8 @@ import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Remnant;
 import org.nearwatch.core.cluster.Role;
-import org.nearwatch.core.cluster.Room;
 import org.nearwatch.core.cluster.Roster;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.plan.Branch;
 import org.nearwatch.core.plan.Member;
@@ -39,12 +39,12 @@ class BadHoldersTest {
   @Test
   void postsAreRefusedOnlyWhileNoHolderHasTheDisk() {
     FullDisks disks = new FullDisks();
-    hear(status("m1").figure(Room.SHEDDING, 1));
+    hear(status("m1").figure(Signal.DISK_SHEDDING, 1));
     hear(status("m2"));
     disks.review(plan, roster);
     assertThat(disks.refusal()).isNull();
 
-    hear(status("m2").figure(Room.SHEDDING, 1));
+    hear(status("m2").figure(Signal.DISK_SHEDDING, 1));
     disks.review(plan, roster);
     assertThat(disks.refusal()).hasMessageContaining("no disk for more posts on m1, m2");
 
@@ -59,7 +59,7 @@ class BadHoldersTest {
     for (String name : List.of("s1", "s2", "idle")) {
       NodeSpec store = new NodeSpec(name, Role.STORE, name, new Address(name, 7000), 0);
       steps.add(new Step.PutMember(new Member(store, false)));
-      hear(new NodeStatus.Builder(store).figure(Room.SHEDDING, name.equals("s1") ? 0 : 1));
+      hear(new NodeStatus.Builder(store).figure(Signal.DISK_SHEDDING, name.equals("s1") ? 0 : 1));
     }
     steps.add(new Step.FoundStore(List.of(List.of("s1", "s2"))));
     FullDisks disks = new FullDisks();
@@ -141,7 +141,7 @@ class BadHoldersTest {
 
   private void hearOfTheLog() {
     NodeSpec log = new NodeSpec("log", Role.LOG, "log", new Address("log", 7000), 0);
-    hear(new NodeStatus.Builder(log).ready(true).figure("feed_oldest_position", 100));
+    hear(new NodeStatus.Builder(log).ready(true).figure(Signal.FEED_OLDEST_POSITION, 100));
   }
 
   private void hear(NodeStatus.Builder builder) {

@@ -16,6 +16,7 @@ import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Room;
 import org.nearwatch.core.cluster.Roster;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.plan.Branch;
@@ -147,7 +148,7 @@ class RoomGateTest {
   void aGroupThatIsTooLargeToSplitStopsSubscribes() {
     cluster(2, i -> "host-" + i, 1);
     report(100, MB, AMPLE, 0, AMPLE);
-    hear(holding(0, MB, AMPLE).figure(Room.GROUP_LEFT, -1), 0);
+    hear(holding(0, MB, AMPLE).figure(Signal.GROUP_ROOM_LEFT_BYTES, -1), 0);
     review();
     assertThat(whyRefuse(ONE)).contains("matcher-0", "largest group");
     assertThat(status().troubles().toString()).contains("planner");
@@ -169,7 +170,7 @@ class RoomGateTest {
   void aFullMatcherStopsOnlySubscribesToItsGroupsAndToThoseThatMayBeTheirHeirs() {
     cluster(6, i -> "host-" + i, 1);
     report(100, MB, AMPLE, 0, AMPLE);
-    hear(holding(2, MB, AMPLE).figure(Room.LEFT, -1), 0);
+    hear(holding(2, MB, AMPLE).figure(Signal.ROOM_LEFT_BYTES, -1), 0);
     review();
 
     RoomGate.Refusal refusal = gate.refusal(ONE);
@@ -177,7 +178,7 @@ class RoomGateTest {
     assertThat(refusal.groups()).contains(2, plan.nextGroupId()).doesNotContain(1, 3);
     assertThat(status().troubles().toString()).contains("Subscribes to its groups are refused");
 
-    List.of(0, 4).forEach(i -> hear(holding(i, MB, AMPLE).figure(Room.LEFT, -1), 0));
+    List.of(0, 4).forEach(i -> hear(holding(i, MB, AMPLE).figure(Signal.ROOM_LEFT_BYTES, -1), 0));
     review();
     assertThat(gate.refusal(ONE).groups()).as("for all").isNull();
   }
@@ -186,7 +187,7 @@ class RoomGateTest {
   void aMatcherThatIsNearlyFullIsSentOnlyWhatFitsAndSlowsNoOther() {
     cluster(6, i -> "host-" + i, 1);
     report(100, MB, AMPLE, 0, AMPLE);
-    hear(holding(2, MB, AMPLE).figure(Room.LEFT, THOUSAND.heap()), 0);
+    hear(holding(2, MB, AMPLE).figure(Signal.ROOM_LEFT_BYTES, THOUSAND.heap()), 0);
     review();
     assertThat(gate.refusal(THOUSAND)).isNull();
     gate.charge(THOUSAND, () -> 200, _ -> {}).accept("answered");
@@ -201,7 +202,7 @@ class RoomGateTest {
 
   private void hearRouter(long position, long leftBytes, boolean ready) {
     NodeStatus.Builder status = new NodeStatus.Builder(ROUTER).ready(ready).position(position);
-    hear(status.figure(Room.LEFT, leftBytes), 0);
+    hear(status.figure(Signal.ROOM_LEFT_BYTES, leftBytes), 0);
   }
 
   @Test
@@ -314,7 +315,7 @@ class RoomGateTest {
           new int[] {1 + i / 2}, new int[] {(int) heapNeed}, new int[] {(int) diskNeed});
       status.figure(Room.HEAP.needFigure(), heapNeed).figure(Room.HEAP.roomFigure(), heapRoom);
       status.figure(Room.DISK.needFigure(), diskNeed).figure(Room.DISK.roomFigure(), diskRoom);
-      status.figure(Room.LEFT, heapRoom - heapNeed);
+      status.figure(Signal.ROOM_LEFT_BYTES, heapRoom - heapNeed);
       hear(status, 0);
     }
     review();
@@ -328,14 +329,14 @@ class RoomGateTest {
         .figure(Room.HEAP.roomFigure(), AMPLE)
         .figure(Room.DISK.needFigure(), diskNeed)
         .figure(Room.DISK.roomFigure(), diskRoom)
-        .figure(Room.LEFT, AMPLE - MB);
+        .figure(Signal.ROOM_LEFT_BYTES, AMPLE - MB);
   }
 
   /** It has loaded an old checkpoint of a small group, and is yet to catch up. */
   private void restart(int matcher, long heapRoom, long ageMillis) {
     NodeStatus.Builder status = new NodeStatus.Builder(matchers.get(matcher));
     status.figure(Room.HEAP.needFigure(), MB).figure(Room.HEAP.roomFigure(), heapRoom);
-    status.figure(Room.DISK.roomFigure(), AMPLE).figure(Room.LEFT, heapRoom - MB);
+    status.figure(Room.DISK.roomFigure(), AMPLE).figure(Signal.ROOM_LEFT_BYTES, heapRoom - MB);
     hear(status, ageMillis);
     review();
   }

@@ -18,6 +18,7 @@ import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Settings;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
@@ -183,7 +184,7 @@ final class RaftConsensus implements Consensus {
         .filter(Objects::nonNull)
         .forEach(words -> status.trouble(Trouble.Harm.AT_RISK, words));
     boolean failing = refused || probe.isFailing() || (running != null && running.isStalled());
-    status.figure("disk_failing", failing ? 1 : 0);
+    status.figure(Signal.DISK_FAILING, failing ? 1 : 0);
     if (failing) {
       status.trouble(
           Trouble.Harm.AT_RISK,

@@ -12,6 +12,7 @@ import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.PresenceBoard;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Setting;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Env;
 import org.slf4j.Logger;
@@ -58,8 +59,8 @@ final class DiskSpace {
     others =
         spec.withRole(Role.LOG).stream().filter(log -> !log.name().equals(self.name())).toList();
     reserveBytes = spec.settings().get(Setting.DISK_RESERVE_BYTES);
-    reserve = new Level("feed_disk_short", reserveBytes);
-    halfReserve = new Level("feed_disk_spent", reserveBytes / 2);
+    reserve = new Level(Signal.FEED_DISK_SHORT, reserveBytes);
+    halfReserve = new Level(Signal.FEED_DISK_SPENT, reserveBytes / 2);
     measure();
   }
 
@@ -127,12 +128,12 @@ final class DiskSpace {
 
   /** An amount of free space, and which log nodes have less. */
   private final class Level {
-    private final String figure;
+    private final Signal figure;
     private final long bytes;
     private List<String> below = List.of();
     private boolean majorityIsAbove;
 
-    Level(String figure, long bytes) {
+    Level(Signal figure, long bytes) {
       this.figure = figure;
       this.bytes = bytes;
     }
@@ -160,7 +161,7 @@ final class DiskSpace {
       SortedSet<String> names = new TreeSet<>(ownFigure() == value ? List.of(name) : List.of());
       for (NodeSpec other : others) {
         NodeStatus status = statuses.apply(other.name());
-        if (status != null && status.figures().getOrDefault(figure, 0.0) == value) {
+        if (status != null && status.get(figure) == value) {
           names.add(other.name());
         }
       }

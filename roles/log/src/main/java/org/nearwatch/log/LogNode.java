@@ -13,6 +13,7 @@ import org.nearwatch.core.cluster.PresenceBoard;
 import org.nearwatch.core.cluster.PresenceReporter;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Roster;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Member;
@@ -128,8 +129,8 @@ public final class LogNode implements Node {
   public void report(NodeStatus.Builder status) {
     Ledger ledger = keeper.ledger();
     status.ready(isReady()).leader(isLeader()).position(position());
-    status.figure(Trimming.TRIMMED_FIGURE, oldestPosition());
-    status.figure("feed_oldest_position", Math.max(oldestPosition(), holes.end()));
+    status.figure(Signal.FEED_TRIMMED_POSITION, oldestPosition());
+    status.figure(Signal.FEED_OLDEST_POSITION, Math.max(oldestPosition(), holes.end()));
     status.figure("feed_bytes", ledger == null ? 0 : ledger.ticks().bytes());
     status.figure("feed_entries_total", entries);
     status.figure("feed_records_total", records);
@@ -142,7 +143,7 @@ public final class LogNode implements Node {
     status.figure("feed_refused_disk_full_total", gatherer.refusedFull());
     status.figure("feed_copies_total", keeper.copies());
     status.figure("feed_damaged_files_total", keeper.damages());
-    status.figure(Trimming.LOST_FIGURE, trimming.lostGroups());
+    status.figure(Signal.FEED_LOST_GROUPS, trimming.lostGroups());
     status.figure("feed_plan_sent_bytes_total", plans.bytesSent());
     status.figure("roster_sent_bytes_total", board.bytesSent());
     keeper.report(status);

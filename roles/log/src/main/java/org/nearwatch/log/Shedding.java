@@ -6,6 +6,7 @@ import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.PresenceBoard;
 import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.io.Loop;
 
 /**
@@ -21,8 +22,6 @@ final class Shedding {
 
   /** A slow disk looks well between its waits. */
   static final long HOLD_MILLIS = 5000;
-
-  private static final String FIGURE = "feed_shedding_readers";
 
   /** As often as the consensus times its disk. */
   private static final long WATCH_MILLIS = 50;
@@ -63,7 +62,7 @@ final class Shedding {
   }
 
   void report(NodeStatus.Builder status) {
-    status.figure(FIGURE, isShedding() ? 1 : 0);
+    status.figure(Signal.FEED_SHEDDING_READERS, isShedding() ? 1 : 0);
   }
 
   private void watch() {
@@ -94,6 +93,6 @@ final class Shedding {
 
   private boolean serves(NodeSpec log) {
     NodeStatus status = board.current(log.name());
-    return status != null && status.ready() && status.figures().getOrDefault(FIGURE, 0.0) == 0;
+    return status != null && status.ready() && status.get(Signal.FEED_SHEDDING_READERS) == 0;
   }
 }

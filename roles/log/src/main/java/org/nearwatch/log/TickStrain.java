@@ -4,6 +4,7 @@ import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.PresenceBoard;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Roster;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.io.Loop;
 
 /**
@@ -44,9 +45,7 @@ final class TickStrain {
     int readers = 0;
     for (Roster.Sighting each : roster.sightings().values()) {
       NodeStatus status = each.status();
-      if (!each.up()
-          || !status.ready()
-          || status.figures().getOrDefault("route_lag_millis", 0.0) > BEHIND_MILLIS) {
+      if (!each.up() || !status.ready() || status.get(Signal.ROUTE_LAG_MILLIS) > BEHIND_MILLIS) {
         return 1;
       }
       Role role = status.node().role();

@@ -8,6 +8,7 @@ import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.PresenceBoard;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.ShardState;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Shard;
@@ -30,12 +31,6 @@ final class Trimming {
    *
    * With a store, all that only saves time, so it holds only while this node has room.
    */
-
-  /** A log node's figure of the position through which it has trimmed the feed. */
-  static final String TRIMMED_FIGURE = "feed_trimmed_position";
-
-  /** Its figure of {@link #lostGroups}. */
-  static final String LOST_FIGURE = "feed_lost_groups";
 
   /**
    * The oldest need of the feed.
@@ -179,8 +174,8 @@ final class Trimming {
    * log that runs is believed: without one no copy is live, and it may need the room to start.
    */
   private static long unneededBy(NodeStatus log) {
-    boolean keeping = log.ready() && log.figures().getOrDefault(LOST_FIGURE, 0.0) > 0;
-    return keeping ? 0 : log.figures().getOrDefault(TRIMMED_FIGURE, 0.0).longValue();
+    boolean keeping = log.ready() && log.get(Signal.FEED_LOST_GROUPS) > 0;
+    return keeping ? 0 : (long) log.get(Signal.FEED_TRIMMED_POSITION);
   }
 
   private static boolean isLive(NodeStatus status, int group) {

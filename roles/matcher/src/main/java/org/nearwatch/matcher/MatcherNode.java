@@ -8,6 +8,7 @@ import org.nearwatch.core.cluster.Erasure;
 import org.nearwatch.core.cluster.Node;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
@@ -239,9 +240,9 @@ public final class MatcherNode implements Node {
               live.stream().mapToInt(copy -> copy.group).toArray(),
               room.heapShares(live),
               room.diskShares(live))
-          .figure(NodeStatus.COPIES_AWAITED, awaited)
+          .figure(Signal.COPIES_AWAITED, awaited)
           .figure("copies_lacking", lacking.size())
-          .figure("copies_lending", reconciler.lending())
+          .figure(Signal.COPIES_LENDING, reconciler.lending())
           .figure("copies_rebuilt_total", reconciler.rebuilder().rebuiltCount())
           .figure("copies_fetched_total", reconciler.fetcher().fetched());
     }

@@ -13,7 +13,7 @@ import org.nearwatch.testkit.KnownBug;
 
 /** A matcher that returns to more than its heap can hold. */
 class FullHeapTest {
-  private static final String NEED = Room.HEAP.needFigure();
+  private static final String NEED = Room.HEAP.needFigure().label();
 
   /** With a split, what is unloaded has no checkpoint but its parent's. */
   @ParameterizedTest

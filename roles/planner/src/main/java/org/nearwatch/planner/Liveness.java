@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Roster;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
 
@@ -57,7 +58,7 @@ final class Liveness {
     diskFailing.clear();
     for (String name : plan.members().keySet()) {
       Roster.Sighting sighting = roster.get(name);
-      if (sighting != null && sighting.status().figures().getOrDefault("disk_failing", 0.0) > 0) {
+      if (sighting != null && sighting.status().get(Signal.DISK_FAILING) > 0) {
         diskFailing.add(name);
       }
     }

@@ -8,12 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Domain;
-import org.nearwatch.core.cluster.Figures;
 import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Roster;
+import org.nearwatch.core.cluster.Signal;
 
 /**
  * Gives each matcher the share of the load at which all machines are equally busy.
@@ -81,28 +81,29 @@ final class Machines {
     double inLoops = 0;
     for (Roster.Sighting sighting : roster.sightings().values()) {
       NodeSpec node = sighting.status().node();
-      Figures figures = sighting.status().figures();
-      double used = lately(processes, node, figures.get("cpu_seconds_total"), kept);
+      NodeStatus status = sighting.status();
+      double used = lately(processes, status, Signal.CPU_SECONDS_TOTAL, kept);
       boolean matches = node.role() == Role.MATCHER;
       if (matches) {
         inMatchers += used;
         matching
             .computeIfAbsent(node.host(), _ -> new DoubleSummaryStatistics())
             .accept(used / Math.max(seconds, 1));
-        inLoops += lately(loops, node, figures.get("loop_cpu_seconds_total"), kept);
+        inLoops += lately(loops, status, Signal.LOOP_CPU_SECONDS_TOTAL, kept);
       }
       double others = matches ? 0 : used / Math.max(seconds, 1);
       machines.merge(
           node.host(),
-          new Machine(figures.getOrDefault("machine_cores", 0.0), others),
+          new Machine(status.get(Signal.MACHINE_CORES), others),
           (a, b) -> new Machine(Math.max(a.cores(), b.cores()), a.others() + b.others()));
     }
     overhead = inLoops > 0 ? Math.max(1, inMatchers / inLoops) : 1;
   }
 
   private static double lately(
-      Map<String, Use> uses, NodeSpec node, @Nullable Double total, double kept) {
-    Use use = uses.computeIfAbsent(node.name(), _ -> new Use());
+      Map<String, Use> uses, NodeStatus status, Signal seconds, double kept) {
+    Double total = status.says(seconds) ? status.get(seconds) : null;
+    Use use = uses.computeIfAbsent(status.node().name(), _ -> new Use());
     use.advance(total == null ? use.total : total, kept);
     return use.lately;
   }

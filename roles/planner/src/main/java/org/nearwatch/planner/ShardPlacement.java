@@ -9,8 +9,8 @@ import java.util.Objects;
 import java.util.Optional;
 import org.nearwatch.core.cluster.Domain;
 import org.nearwatch.core.cluster.Role;
-import org.nearwatch.core.cluster.Room;
 import org.nearwatch.core.cluster.Roster;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Shard;
@@ -42,8 +42,8 @@ final class ShardPlacement {
     plan.shards().forEach(shard -> shard.stores().forEach(this::charge));
     shardBytes =
         stores().stream()
-            .filter(each -> liveness.isUp(each) && figure(each, "shards") > 0)
-            .mapToDouble(each -> figure(each, "stored_bytes") / figure(each, "shards"))
+            .filter(each -> liveness.isUp(each) && figure(each, Signal.SHARDS) > 0)
+            .mapToDouble(each -> figure(each, Signal.STORED_BYTES) / figure(each, Signal.SHARDS))
             .max()
             .orElse(0);
   }
@@ -182,13 +182,13 @@ final class ShardPlacement {
    * all posts.
    */
   private boolean hasRoom(String store) {
-    double needed = (count(store) + 1) * shardBytes - figure(store, "stored_bytes");
-    return figure(store, Room.DISK_LEFT) > Math.max(0, needed);
+    double needed = (count(store) + 1) * shardBytes - figure(store, Signal.STORED_BYTES);
+    return figure(store, Signal.DISK_LEFT_BYTES) > Math.max(0, needed);
   }
 
-  private double figure(String store, String name) {
+  private double figure(String store, Signal name) {
     Roster.Sighting seen = copies.roster().get(store);
-    return seen == null ? 0 : seen.status().figures().getOrDefault(name, 0.0);
+    return seen == null ? 0 : seen.status().get(name);
   }
 
   private boolean canKeep(String store) {

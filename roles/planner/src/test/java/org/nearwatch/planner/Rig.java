@@ -22,6 +22,7 @@ import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.cluster.Settings;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.plan.Branch;
 import org.nearwatch.core.plan.Group;
@@ -158,11 +159,11 @@ final class Rig {
     for (NodeSpec node : nodes) {
       NodeStatus status =
           new NodeStatus.Builder(node)
-              .figure("machine_cores", cores.getOrDefault(node.host(), 0.0))
+              .figure(Signal.MACHINE_CORES, cores.getOrDefault(node.host(), 0.0))
               .figure(
-                  "cpu_seconds_total",
+                  Signal.CPU_SECONDS_TOTAL,
                   cpuSeconds.merge(node.name(), use(node) * ROUND_MILLIS / 1e3, Double::sum))
-              .figure("disk_failing", diskFailing.contains(node.name()) ? 1 : 0)
+              .figure(Signal.DISK_FAILING, diskFailing.contains(node.name()) ? 1 : 0)
               .leader(node.name().equals("log0"))
               .position(Math.max(0, now - lagMillis(node.name())))
               .liveGroups(liveGroups(node))

@@ -8,7 +8,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.cluster.NodeSpec;
-import org.nearwatch.core.cluster.Room;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.router.RoutingCluster.Matcher;
 
 /** Legal ticks of which far more passes the summaries than the ticks themselves hold. */
@@ -111,7 +111,7 @@ class HeavyTickTest {
   void withNoPostsARouterForgetsWhichSubscribesWidenedItsBoxes() {
     subscribe(1, List.of("sofa"));
     Matcher matcher = settled(1);
-    long before = cluster.total(Room.LEFT);
+    long before = cluster.total(Signal.ROOM_LEFT_BYTES.label());
     for (int i = 1; i <= 20_000; i++) {
       subscribe(1, List.of("w" + i));
       if (i % 500 == 0) {
@@ -119,7 +119,8 @@ class HeavyTickTest {
       }
     }
     matcher.awaitExact();
-    assertThat(before - cluster.total(Room.LEFT)).isBetween(20_000 * 60L, 20_000 * 92L);
+    assertThat(before - cluster.total(Signal.ROOM_LEFT_BYTES.label()))
+        .isBetween(20_000 * 60L, 20_000 * 92L);
   }
 
   @Test

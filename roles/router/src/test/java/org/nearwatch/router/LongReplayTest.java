@@ -8,7 +8,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nearwatch.core.cluster.NodeSpec;
-import org.nearwatch.core.cluster.Room;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.router.RoutingCluster.Matcher;
 
 /** All copies of some groups replay a long feed of subscriptions that came and went. */
@@ -34,13 +34,13 @@ class LongReplayTest {
     }
     cluster.routers.forEach(cluster::start);
     NodeSpec router = cluster.routers.getFirst();
-    long empty = cluster.figure(router, Room.LEFT);
+    long empty = cluster.figure(router, Signal.ROOM_LEFT_BYTES.label());
 
     Matcher matcher = cluster.matcher(IntStream.rangeClosed(1, groups).toArray());
     matcher.held = true;
     cluster.world.runFor(5000);
 
-    assertThat(empty - cluster.figure(router, Room.LEFT))
+    assertThat(empty - cluster.figure(router, Signal.ROOM_LEFT_BYTES.label()))
         .isBetween(1L << 20, 2 * RouterHeap.OWN.readAheadBytes());
     matcher.held = false;
     matcher.awaitExact();

@@ -16,6 +16,7 @@ import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.RosterClient;
 import org.nearwatch.core.cluster.ShardState;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
@@ -235,12 +236,12 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
         .position((ready ? positions.min() : positions.max()).orElse(plan.position()))
         .durablePosition(
             own.stream().mapToLong(ShardState::durablePosition).min().orElse(Long.MAX_VALUE))
-        .figure("shards", own.size())
+        .figure(Signal.SHARDS, own.size())
         .figure("shards_live", own.stream().filter(ShardState::live).count())
         .figure("shards_sourceless", sourceless.size())
         .figure("stored_posts", held[0])
         .figure("stored_subscribes", held[1])
-        .figure("stored_bytes", held[2])
+        .figure(Signal.STORED_BYTES, held[2])
         .figure("copies_fetched_total", fetcher.fetched());
     Map<String, List<String>> byLack = new TreeMap<>();
     sourceless.forEach(

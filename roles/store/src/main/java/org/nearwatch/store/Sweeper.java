@@ -16,9 +16,9 @@ import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.Erasure;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
-import org.nearwatch.core.cluster.PresenceReporter;
 import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.cluster.RosterClient;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
@@ -152,10 +152,8 @@ final class Sweeper {
     long latest = elsewhere.isEmpty() ? Long.MAX_VALUE : Long.MIN_VALUE;
     for (Member member : elsewhere) {
       Roster.Sighting seen = roster.get(member.name());
-      Double clock =
-          seen == null || !seen.up() ? null : seen.status().figures().get(PresenceReporter.CLOCK);
-      if (seen != null && clock != null) {
-        latest = Math.max(latest, clock.longValue() + seen.ageMillis());
+      if (seen != null && seen.up() && seen.status().says(Signal.CLOCK_MILLIS)) {
+        latest = Math.max(latest, (long) seen.status().get(Signal.CLOCK_MILLIS) + seen.ageMillis());
       }
     }
     return latest;

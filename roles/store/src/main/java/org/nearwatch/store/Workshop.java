@@ -2,9 +2,9 @@ package org.nearwatch.store;
 
 import org.nearwatch.core.cluster.Erasure;
 import org.nearwatch.core.cluster.NodeStatus;
-import org.nearwatch.core.cluster.Room;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.replica.DiskWork;
@@ -86,13 +86,13 @@ final class Workshop {
     long leftBytes = freeBytes - sizes.largestSegmentBytes() - reserveBytes;
     boolean full = leftBytes < 0;
     status
-        .figure("disk_failing", hangs || refusedMillisAgo < FAILING_MILLIS ? 1 : 0)
+        .figure(Signal.DISK_FAILING, hangs || refusedMillisAgo < FAILING_MILLIS ? 1 : 0)
         .figure("checkpoints_total", checkpoints)
         .figure("segment_merges_total", merges)
         .figure("shard_damages_total", damages);
     folders.report(status, full);
     if (freeBytes != UNMEASURED) {
-      status.figure(Room.SHEDDING, full ? 1 : 0).figure(Room.DISK_LEFT, leftBytes);
+      status.figure(Signal.DISK_SHEDDING, full ? 1 : 0).figure(Signal.DISK_LEFT_BYTES, leftBytes);
     }
     if (hangs || refusedMillisAgo < TROUBLE_MILLIS) {
       status.trouble(

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nearwatch.core.cluster.Domain;
-import org.nearwatch.core.cluster.Room;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.plan.Shard;
 import org.nearwatch.testkit.SimDisk;
@@ -154,7 +154,7 @@ class PlacementTest {
     rig.world.runFor(20_000);
 
     assertThat(held(rig, "s3")).isOne();
-    assertThat(rig.figure("s3", Room.SHEDDING)).isZero();
+    assertThat(rig.figure("s3", Signal.DISK_SHEDDING.label())).isZero();
   }
 
   private static long held(Rig rig, String store) {

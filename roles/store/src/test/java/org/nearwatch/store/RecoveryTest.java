@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.cluster.NodeSpec;
-import org.nearwatch.core.cluster.Room;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.storage.Stored;
 import org.nearwatch.store.index.Image;
@@ -267,7 +267,7 @@ class RecoveryTest {
       rig.churn(300);
       rig.world.runFor(1000);
     }
-    assertThat(rig.figure("s0", Room.SHEDDING)).isOne();
+    assertThat(rig.figure("s0", Signal.DISK_SHEDDING.label())).isOne();
     assertThat(rig.problems()).anyMatch(line -> line.contains("s0: its disk takes no writes"));
     assertThat(rig.status("s0").shards())
         .as("its heap is bounded")

@@ -13,6 +13,7 @@ import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Room;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.delivery.DeliveryLimits;
@@ -116,11 +117,11 @@ final class Stage {
       Stream.of(
               room.needFigure(),
               room.roomFigure(),
-              Room.LEFT,
-              Room.SHEDDING,
-              "feed_oldest_position")
-          .filter(status.figures()::containsKey)
-          .forEach(name -> brief.figure(name, status.figures().get(name)));
+              Signal.ROOM_LEFT_BYTES,
+              Signal.DISK_SHEDDING,
+              Signal.FEED_OLDEST_POSITION)
+          .filter(status::says)
+          .forEach(name -> brief.figure(name, status.get(name)));
     }
   }
 }

@@ -54,7 +54,8 @@ final class Hoard {
       if (cluster.scarce == Room.DISK) {
         checkDisk(matcher, cluster.machine(matcher).disk());
       } else if (cluster.machine(matcher).isRunning()) {
-        double need = cluster.status(matcher).figures().getOrDefault(Room.HEAP.needFigure(), 0.0);
+        double need =
+            cluster.status(matcher).figures().getOrDefault(Room.HEAP.needFigure().label(), 0.0);
         NO_MATCHER_OVERFLOWS.require(
             need <= HEAP_BYTES,
             () ->

@@ -13,8 +13,6 @@ import org.nearwatch.core.io.Address;
  *     machine. One that saw the last go down is above it, and any other is just below.
  */
 record NameRank(long value, Address address, long turn) {
-  private static final String VALUE = "name_rank";
-  private static final String TURN = "name_turn";
 
   static final Comparator<NameRank> ORDER =
       Comparator.comparingLong(NameRank::value)
@@ -23,13 +21,13 @@ record NameRank(long value, Address address, long turn) {
 
   static NameRank of(NodeStatus status) {
     return new NameRank(
-        status.figures().getOrDefault(VALUE, 0.0).longValue(),
+        (long) status.get(Signal.NAME_RANK),
         status.node().address(),
-        status.figures().getOrDefault(TURN, 0.0).longValue());
+        (long) status.get(Signal.NAME_TURN));
   }
 
   NodeStatus.Builder addTo(NodeStatus.Builder status) {
-    return status.figure(VALUE, value).figure(TURN, turn);
+    return status.figure(Signal.NAME_RANK, value).figure(Signal.NAME_TURN, turn);
   }
 
   /** Whether the process with the other rank must stop for this one. */

@@ -64,14 +64,25 @@ public record NodeStatus(
   public static final long NO_WRITER = 0;
   public static final long SEVERAL_WRITERS = Long.MAX_VALUE;
 
-  /** The figure of how many groups the plan gives to a matcher that are not live there. */
-  public static final String COPIES_AWAITED = "copies_awaited";
-
   private static final int KIB = 1024;
 
   /** Whether it could do another's work. One that only refuses subscribes still does the rest. */
   public boolean canStandIn() {
     return ready && troubles.stream().allMatch(each -> each.harm() == Trouble.Harm.NO_SUBSCRIBES);
+  }
+
+  public boolean says(Signal signal) {
+    return figures.get(signal.label()) != null;
+  }
+
+  /** 0 if the node does not say. */
+  public double get(Signal signal) {
+    return get(signal, 0);
+  }
+
+  public double get(Signal signal, double otherwise) {
+    Double said = figures.get(signal.label());
+    return said == null ? otherwise : said;
   }
 
   /** Its copy of a shard, if it knows that it has held that since this plan record. */
@@ -288,6 +299,14 @@ public record NodeStatus(
     public Builder trouble(Trouble.Harm harm, String words) {
       troubles.add(new Trouble(harm, words));
       return this;
+    }
+
+    public Builder figure(Signal signal, double value) {
+      return figure(signal.label(), value);
+    }
+
+    public Builder figure(Signal signal, long value) {
+      return figure(signal.label(), value);
     }
 
     public Builder figure(String name, double value) {

@@ -19,16 +19,11 @@ public final class PresenceReporter {
    */
   private static final long PERIOD_MILLIS = 500;
 
-  /** The figure of a node's time of day, by which one host checks another's clock. */
-  public static final String CLOCK = "clock_millis";
-
-  private static final String LOGS_LISTED = "log_nodes_listed";
-
   private PresenceReporter() {}
 
   /** How many log nodes a node's cluster file has, or the greatest number if it does not say. */
   public static int logNodesListed(NodeStatus status) {
-    return status.figures().getOrDefault(LOGS_LISTED, Double.MAX_VALUE).intValue();
+    return (int) status.get(Signal.LOG_NODES_LISTED, Double.MAX_VALUE);
   }
 
   public static void start(Env env, ClusterSpec cluster, NodeSpec self, Node node) {
@@ -53,7 +48,10 @@ public final class PresenceReporter {
 
   private static void send(Env env, NodeSpec self, Node node, List<Redial> boards) {
     NodeStatus.Builder status = new NodeStatus.Builder(self).newestLevel(env.level().newest());
-    node.report(status.figure(CLOCK, env.loop().wallMillis()).figure(LOGS_LISTED, boards.size()));
+    node.report(
+        status
+            .figure(Signal.CLOCK_MILLIS, env.loop().wallMillis())
+            .figure(Signal.LOG_NODES_LISTED, boards.size()));
     WireWriter message = new WireWriter(512);
     status.build().write(message);
     boards.stream().filter(Redial::isWritable).forEach(board -> board.send(message));

@@ -54,7 +54,7 @@ public final class Readiness {
     if (returned) {
       return Optional.empty();
     }
-    if (own.figures().getOrDefault(NodeStatus.COPIES_AWAITED, 0.0) > 0) {
+    if (own.get(Signal.COPIES_AWAITED) > 0) {
       return Optional.of("some of its copies are not live yet");
     }
     Roster roster = rosters.roster();

@@ -5,21 +5,6 @@ public enum Room {
   HEAP("heap"),
   DISK("disk");
 
-  /**
-   * The bytes of heap that a node can still give to subscriptions; negative if it has too many. A
-   * node of any role may report it, and gateways then admit no more than would fit there.
-   */
-  public static final String LEFT = "room_left_bytes";
-
-  /** The bytes by which a matcher's largest copy may grow, and still be checkpointed and split. */
-  public static final String GROUP_LEFT = "group_room_left_bytes";
-
-  /** The figure that is 1 while a matcher's disk is too full for the bodies of its results. */
-  public static final String SHEDDING = "disk_shedding";
-
-  /** The bytes that a store node can still write before posts are refused. */
-  public static final String DISK_LEFT = "disk_left_bytes";
-
   /** What a keyword adds to a router's heap if it is new there: a list, and places in two maps. */
   public static final int TERM_ON_ROUTER = 128;
 
@@ -39,12 +24,12 @@ public enum Room {
   }
 
   /** The figure of what a matcher's copies may take, and leave it able to work and to restart. */
-  public String roomFigure() {
-    return label + "_room_bytes";
+  public Signal roomFigure() {
+    return this == HEAP ? Signal.HEAP_ROOM_BYTES : Signal.DISK_ROOM_BYTES;
   }
 
   /** The figure of what they take, or are expected to once their results have filled. */
-  public String needFigure() {
-    return label + "_need_bytes";
+  public Signal needFigure() {
+    return this == HEAP ? Signal.HEAP_NEED_BYTES : Signal.DISK_NEED_BYTES;
   }
 }

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -36,20 +35,19 @@ public record Roster(SortedMap<String, Sighting> sightings) {
 
   /** The least position after which a log node that is up and ready says that it has the feed. */
   public OptionalLong oldestPosition() {
-    return least("feed_oldest_position");
+    return least(Signal.FEED_OLDEST_POSITION);
   }
 
   /** The same, if holes in the feed are left out of account. */
   public OptionalLong trimmedPosition() {
-    return least("feed_trimmed_position");
+    return least(Signal.FEED_TRIMMED_POSITION);
   }
 
-  private OptionalLong least(String figure) {
+  private OptionalLong least(Signal figure) {
     return sightings.values().stream()
         .filter(each -> each.up() && each.status().ready())
-        .map(each -> each.status().figures().get(figure))
-        .filter(Objects::nonNull)
-        .mapToLong(Double::longValue)
+        .filter(each -> each.status().says(figure))
+        .mapToLong(each -> (long) each.status().get(figure))
         .min();
   }
 

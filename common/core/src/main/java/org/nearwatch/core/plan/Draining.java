@@ -11,6 +11,7 @@ import org.nearwatch.core.cluster.Domain;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Roster;
+import org.nearwatch.core.cluster.Signal;
 
 /**
  * Judges whether a member could be stopped without anyone having to fail over, and without leaving
@@ -50,8 +51,7 @@ public final class Draining {
     Roster.Sighting own = roster.get(name);
     if (held == 0 && own != null && own.up()) {
       int spares = own.status().liveGroups().length + own.status().comingGroups().length;
-      spares =
-          Math.max(spares, own.status().figures().getOrDefault("copies_lending", 0.0).intValue());
+      spares = Math.max(spares, (int) own.status().get(Signal.COPIES_LENDING));
       if (spares > 0) {
         obstacles.add("it still has " + spares + " groups that no other matcher has whole");
       }

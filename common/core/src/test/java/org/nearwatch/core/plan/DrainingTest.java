@@ -9,6 +9,7 @@ import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Roster;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.io.Address;
 
 class DrainingTest {
@@ -49,7 +50,7 @@ class DrainingTest {
     roster.sightings().put("a", new Roster.Sighting(status.build(), 0));
     assertThat(obstacles("a")).singleElement().asString().contains("no other matcher has whole");
 
-    status.liveGroups(new int[0]).figure("copies_lending", 1);
+    status.liveGroups(new int[0]).figure(Signal.COPIES_LENDING, 1);
     roster.sightings().put("a", new Roster.Sighting(status.build(), 0));
     assertThat(obstacles("a")).hasSize(1);
 

@@ -31,6 +31,7 @@ import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Room;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
@@ -101,7 +102,7 @@ final class TestCluster implements AutoCloseable {
         world.node(LOST.address()).boot(),
         log.spec(),
         LOST,
-        status -> status.ready(true).position(bornAt).figure(Room.LEFT, 1e12));
+        status -> status.ready(true).position(bornAt).figure(Signal.ROOM_LEFT_BYTES, 1e12));
     world.await("the gateway", 30_000, () -> isReady(node) && node.view().problems().isEmpty());
     world.node(LOST.address()).kill();
     world.await("the loss", 30_000, () -> isReady(node) && node.view().problems().size() == 1);
@@ -315,7 +316,7 @@ final class TestCluster implements AutoCloseable {
                 .ready(true)
                 .position(reader.position())
                 .liveGroups(new int[] {1})
-                .figure(Room.LEFT, 1e12)
+                .figure(Signal.ROOM_LEFT_BYTES, 1e12)
                 .figure(Room.HEAP.roomFigure(), 1e12)
                 .figure(Room.DISK.roomFigure(), 1e12)
                 .figure("subscriptions", engine.size())

@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeStatus;
-import org.nearwatch.core.cluster.Room;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.Env;
@@ -482,11 +482,12 @@ public final class Storage {
     status
         .figure("disk_bytes", diskBytes())
         .figure(
-            "disk_failing", isFailing() || hasJustFailed() || bodies.isShedding() || hangs ? 1 : 0)
+            Signal.DISK_FAILING,
+            isFailing() || hasJustFailed() || bodies.isShedding() || hangs ? 1 : 0)
         .figure("body_writes_refused_total", bodies.refusals())
         .figure("checkpoint_bytes", checkpointBytes())
         .figure("checkpoints_total", checkpointsWritten)
-        .figure(Room.SHEDDING, bodies.isShedding() ? 1 : 0)
+        .figure(Signal.DISK_SHEDDING, bodies.isShedding() ? 1 : 0)
         .figure("bodies", bodies.count())
         .figure("bodies_missing", bodies.missing().size())
         .figure("body_disk_reads_total", bodies.diskReads())

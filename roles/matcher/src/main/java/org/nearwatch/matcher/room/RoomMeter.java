@@ -8,6 +8,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Room;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.matcher.copy.Copies;
 import org.nearwatch.matcher.copy.Copy;
 import org.nearwatch.matcher.disk.GroupCheckpoint;
@@ -89,12 +90,12 @@ public final class RoomMeter {
   public void report(NodeStatus.Builder status) {
     Need need = need();
     status
-        .figure(Room.GROUP_LEFT, heap.groupLeftBytes(need.heap(), largestBytes()))
+        .figure(Signal.GROUP_ROOM_LEFT_BYTES, heap.groupLeftBytes(need.heap(), largestBytes()))
         .figure(Room.HEAP.roomFigure(), heap.roomBytes())
         .figure(Room.HEAP.needFigure(), need.heap())
         .figure(Room.DISK.roomFigure(), diskRoomBytes())
         .figure(Room.DISK.needFigure(), need.disk())
-        .figure(Room.LEFT, heap.roomBytes() - need.heap());
+        .figure(Signal.ROOM_LEFT_BYTES, heap.roomBytes() - need.heap());
   }
 
   private long largestBytes() {

@@ -1,0 +1,65 @@
+package org.nearwatch.core.cluster;
+
+import java.util.Locale;
+
+/**
+ * A figure on which nodes act. All others are only shown to operators, and a release may add or
+ * drop them. These travel under their labels, so their names and meanings are formats. A log node
+ * passes on those that it does not know.
+ */
+public enum Signal {
+  /** The value of its {@link NameRank}. */
+  NAME_RANK,
+  /** The turn of that. */
+  NAME_TURN,
+  /** Its time of day, by which one host checks another's clock. */
+  CLOCK_MILLIS,
+  /** How many log nodes its cluster file has. */
+  LOG_NODES_LISTED,
+  MACHINE_CORES,
+  CPU_SECONDS_TOTAL,
+  LOOP_CPU_SECONDS_TOTAL,
+  /** Through where a log node has trimmed the feed. */
+  FEED_TRIMMED_POSITION,
+  /** After where it has the feed, with no hole. */
+  FEED_OLDEST_POSITION,
+  /** How many groups have no live copy, and cannot be rebuilt from its feed. */
+  FEED_LOST_GROUPS,
+  /** 1 while its disk has less than the reserve free. */
+  FEED_DISK_SHORT,
+  /** 1 while it has less than half of that. */
+  FEED_DISK_SPENT,
+  /** 1 while it sends its readers away. */
+  FEED_SHEDDING_READERS,
+  /** How many groups the plan gives to a matcher that are not live there. */
+  COPIES_AWAITED,
+  /** How many it keeps only for other matchers to fetch. */
+  COPIES_LENDING,
+  ROUTE_LAG_MILLIS,
+  /**
+   * The heap that a matcher or a router can still give to subscriptions; negative if it has too
+   * many.
+   */
+  ROOM_LEFT_BYTES,
+  /** By how much a matcher's largest copy may grow, and still be checkpointed and split. */
+  GROUP_ROOM_LEFT_BYTES,
+  HEAP_ROOM_BYTES,
+  HEAP_NEED_BYTES,
+  DISK_ROOM_BYTES,
+  DISK_NEED_BYTES,
+  /** 1 while its disk takes no writes. */
+  DISK_FAILING,
+  /** 1 while the disk of a matcher or a store node is too full for more posts. */
+  DISK_SHEDDING,
+  /** What a store node can still write before posts are refused. */
+  DISK_LEFT_BYTES,
+  STORED_BYTES,
+  SHARDS;
+
+  private final String label = name().toLowerCase(Locale.ROOT);
+
+  /** Its name among a node's {@link Figures}. */
+  public String label() {
+    return label;
+  }
+}
