@@ -126,6 +126,15 @@ public final class Write {
     return (draft == null || draft.post == null) ? record : draft.post;
   }
 
+  /** How many of them have a subject of one kind. */
+  public static int count(List<Write> writes, int kind) {
+    int count = 0;
+    for (Write write : writes) {
+      count += Records.kind(write.subject(), 0) == kind ? 1 : 0;
+    }
+    return count;
+  }
+
   /** This draft, as the edit that its lookup gave. */
   public Write as(Edit edit) {
     return new Write(this, checked(edit.toRecord()), check);

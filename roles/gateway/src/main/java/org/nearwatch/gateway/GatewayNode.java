@@ -147,7 +147,7 @@ public final class GatewayNode implements Node {
     changer = new PlanChanger(loop, plans, writer);
     singles = new WriteCoalescer(loop, writer::append);
     storeProgress = new StoreProgress(store);
-    shares = new FairShare(loop, this::isMatched, writer::mayBeAbandoned);
+    shares = new FairShare(loop, this::isMatched, () -> delivery.lags().slowestCopy(), writer::mayBeAbandoned);
     loop.every(REVIEW_MILLIS, this::reviewLag);
     loop.every(REVIEW_MILLIS, this::vouchForPlan);
     loop.every(ROSTER_MILLIS, this::reviewGroups);
@@ -234,7 +234,7 @@ public final class GatewayNode implements Node {
       long takenMillis,
       BooleanSupplier isAwaited,
       Consumer<List<Outcome>> done) {
-    int posts = count(writes, Records.POST);
+    int posts = Write.count(writes, Records.POST);
     if (posts < writes.size() && !fitPlan(writes)) {
       // Whole, or its posts would stand before the subscribes that its sender must try again.
       Outcome rejected = new Outcome(Outcome.Status.REJECTED, 0, null);
@@ -249,7 +249,7 @@ public final class GatewayNode implements Node {
     if (posts > 0 && ofPosts != null) {
       return ofPosts;
     }
-    int subscribes = count(writes, Records.SUBSCRIBE);
+    int subscribes = Write.count(writes, Records.SUBSCRIBE);
     RoomGate.Price price = RoomGate.Price.of(writes);
     RoomGate.Refusal ofStore = subscribes == 0 ? null : fullDisks.refusalOfSubscribes();
     RoomGate.Refusal noRoom = ofStore == null ? room.refusal(price) : ofStore;
@@ -511,14 +511,6 @@ public final class GatewayNode implements Node {
       }
     }
     return !plan.lanes().isEmpty();
-  }
-
-  private static int count(List<Write> writes, int kind) {
-    int count = 0;
-    for (Write write : writes) {
-      count += Records.kind(write.subject(), 0) == kind ? 1 : 0;
-    }
-    return count;
   }
 
   private @Nullable String whyUnable() {

@@ -1,11 +1,22 @@
 package org.nearwatch.gateway.share;
 
+import org.jspecify.annotations.Nullable;
+
 /** What one caller has under way, and what its writes cost. Amounts are in milliseconds. */
 final class Account {
   /** A price rests on the usual one until about so much is known, so one pause proves little. */
   private static final double DOUBT_MILLIS = 10;
 
   static final double MEMORY_MILLIS = 2000;
+
+  /**
+   * What a caller may add in place of a refusal, once in the time that a request may wait: 3% of a node. So a cluster that
+   * has just started, and is slow for all, refuses no small request. A pool's connections share it.
+   */
+  private static final double OVERDRAFT_MILLIS = 120;
+
+  /** For a connection, the account of all that count as one {@link WriterCount writer} with it. */
+  private final @Nullable Account pool;
 
   /** The {@link Estimate} of what it has sent, and is not matched yet. */
   double unmatched;
@@ -16,7 +27,7 @@ final class Account {
   int unmatchedPieces;
   long unansweredBytes;
   long seenAtMillis;
-  long presentUntilMillis;
+  private double overdrawn;
   private long overdrawnUntilMillis = Long.MIN_VALUE;
 
   /** The estimate of what has just been matched, fading from {@link #matchedAtMillis} on. */
@@ -35,8 +46,23 @@ final class Account {
   private double billed;
   private double price;
 
-  Account(double usualPrice) {
+  Account(double usualPrice, @Nullable Account pool) {
     price = usualPrice;
+    this.pool = pool;
+  }
+
+  /** Its pool, or itself. */
+  Account writer() {
+    return pool == null ? this : pool;
+  }
+
+  /** Takes the estimate of a piece that is sent, or less that of one that is matched. */
+  void owe(double estimateMillis, int pieces) {
+    unmatchedPieces += pieces;
+    unmatched = unmatchedPieces == 0 ? 0 : unmatched + estimateMillis;
+    if (pool != null) {
+      pool.owe(estimateMillis, pieces);
+    }
   }
 
   /** What its writes cost, over their estimate. */
@@ -57,6 +83,9 @@ final class Account {
   void onMatched(double estimateMillis, double withinMillis, long nowMillis) {
     matched = matchedWithin(withinMillis, nowMillis) + estimateMillis;
     matchedAtMillis = nowMillis;
+    if (pool != null) {
+ pool.onMatched(estimateMillis, withinMillis, nowMillis);
+}
   }
 
   double matchedWithin(double millis, long nowMillis) {
@@ -65,20 +94,34 @@ final class Account {
         : matched * StrictMath.exp((double) (matchedAtMillis - nowMillis) / millis);
   }
 
-  boolean takeOverdraft(long nowMillis) {
-    if (nowMillis < overdrawnUntilMillis) {
-      return false;
+  boolean takeOverdraft(double millis, long nowMillis) {
+    return nowMillis >= overdrawnUntilMillis
+        && (pool == null || pool.overdraw(millis, nowMillis))
+        && overdraw(millis, nowMillis);
+  }
+
+  private boolean overdraw(double millis, long nowMillis) {
+    boolean isFirst = nowMillis >= overdrawnUntilMillis;
+    double sum = millis + (isFirst ? 0 : overdrawn);
+    if (sum <= OVERDRAFT_MILLIS) {
+      overdrawn = sum;
+      overdrawnUntilMillis = isFirst ? nowMillis + FairShare.PATIENCE_MILLIS : overdrawnUntilMillis;
     }
-    overdrawnUntilMillis = nowMillis + FairShare.PATIENCE_MILLIS;
-    return true;
+    return sum <= OVERDRAFT_MILLIS;
   }
 
   void open(double estimateMillis) {
     openEstimate += estimateMillis;
+ if (pool != null) {
+ pool.open(estimateMillis);
+}
   }
 
   void charge(double millis) {
     openBilled += millis;
+ if (pool != null) {
+ pool.charge(millis);
+}
   }
 
   /** Writes that are not {@code complete} may have missed a bill, and say nothing of the price. */
@@ -89,13 +132,17 @@ final class Account {
       estimate += estimateMillis;
       billed += billedMillis;
     }
+ if (pool != null) {
+ pool.close(estimateMillis, billedMillis, complete);
+}
   }
 
   /** A price rises with the first bill that shows it, and falls only once all are in. */
   void reprice(double usualPrice, double kept) {
     estimate *= kept;
     billed *= kept;
-    double settled = (billed + DOUBT_MILLIS * usualPrice) / (estimate + DOUBT_MILLIS);
+    double expected = pool == null ? usualPrice : pool.price;
+    double settled = (billed + DOUBT_MILLIS * expected) / (estimate + DOUBT_MILLIS);
     price =
         Math.max(settled, (openBilled + DOUBT_MILLIS * settled) / (openEstimate + DOUBT_MILLIS));
   }

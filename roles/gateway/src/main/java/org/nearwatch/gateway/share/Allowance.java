@@ -1,6 +1,6 @@
 package org.nearwatch.gateway.share;
 
-import org.nearwatch.core.cluster.NodeStatus;
+import java.util.stream.Stream;
 import org.nearwatch.core.cluster.Roster;
 
 /**
@@ -42,8 +42,8 @@ final class Allowance {
   /** Writes beyond the usual rate may cost many times their price, until their bill comes. */
   private static final double MOST_GROWTH = 1.5;
 
-  /** A lag that has grown so long while writes were matched is from a load that no bill shows. */
-  private static final double LONGEST_LAG_MILLIS = 20_000;
+  /** A lag that has grown so long while writes were matched is from a load that no bill shows. That is then held to this lag, and has ended at half of it. */
+  private static final double LONGEST_LAG_MILLIS = 10_000;
 
   /** So one large batch is stored whole, also by a cluster that has just started. */
   private static final double LONGEST_FINISH_MILLIS = 10_000;
@@ -53,7 +53,7 @@ final class Allowance {
 
   private final ShareLedger ledger;
   private final Billing billing;
-  private long writerElsewhere = NodeStatus.NO_WRITER;
+  private final WriterCount writers;
   private double budget;
   private double lagMillis;
   private double trustMillis;
@@ -62,31 +62,24 @@ final class Allowance {
   /** A caller may owe this much, though the budget is used up. */
   private double level;
 
+  /** And so may all the connections of one writer together. */
+  private double writersLevel;
+
   private boolean overrun;
 
-  Allowance(ShareLedger ledger) {
+  Allowance(ShareLedger ledger, WriterCount writers) {
+    this.writers = writers;
     this.ledger = ledger;
     billing = new Billing(ledger);
   }
 
   void read(Roster roster) {
     billing.read(roster);
-    writerElsewhere =
-        roster.sightings().values().stream()
-            .filter(Roster.Sighting::up)
-            .mapToLong(each -> each.status().writer())
-            .reduce(NodeStatus.NO_WRITER, Allowance::together);
-  }
-
-  private static long together(long one, long other) {
-    if (one == NodeStatus.NO_WRITER || one == other) {
-      return other;
-    }
-    return other == NodeStatus.NO_WRITER ? one : NodeStatus.SEVERAL_WRITERS;
+    writers.read(roster);
   }
 
   private boolean hasOneWriter() {
-    return together(ledger.writer(reviewedAtMillis), writerElsewhere) != NodeStatus.SEVERAL_WRITERS;
+    return !writers.areSeveral(reviewedAtMillis);
   }
 
   /** The lag at which greedy callers settle. */
@@ -98,7 +91,7 @@ final class Allowance {
     reviewedAtMillis = nowMillis;
     lagMillis = ledger.lagMillis(nowMillis);
     long standstill = ledger.standstillMillis(nowMillis);
-    overrun = lagMillis > LONGEST_LAG_MILLIS + standstill;
+    overrun = lagMillis - standstill > (overrun ? LONGEST_LAG_MILLIS / 2 : LONGEST_LAG_MILLIS);
     double ours = Math.clamp(ledger.use() + billing.spare(), LEAST_PART, 1);
     double hadMillis =
         ledger.use() * lagMillis
@@ -112,12 +105,13 @@ final class Allowance {
                 sure * Math.min(hadMillis, lagMillis), MOST_GROWTH * ledger.demand() * lagMillis);
     trustMillis =
         FIRST_TRUST_MILLIS * (overrun ? 1 : StrictMath.pow(2, lagMillis / TRUST_DOUBLES_MILLIS));
-    level = fairLevel();
+    level = fairLevel(ledger.debtors().stream());
+    writersLevel = fairLevel(ledger.debtors().stream().map(Account::writer).distinct());
   }
 
   /** The largest debt, once the largest are cut to one size at which all fit in the budget. */
-  private double fairLevel() {
-    double[] debts = ledger.debtors().stream().mapToDouble(Account::debt).sorted().toArray();
+  private double fairLevel(Stream<Account> debtors) {
+    double[] debts = debtors.mapToDouble(Account::debt).sorted().toArray();
     double rest = budget;
     for (int i = 0; i < debts.length; i++) {
       if (debts[i] * (debts.length - i) >= rest) {
@@ -133,16 +127,19 @@ final class Allowance {
     double equalPart = budget / (ledger.debtors().size() + rivals);
     double share =
         Math.max((budget - ledger.debt()) / rivals, Math.max(level, equalPart) - account.debt());
-    return Math.min(share, (trust(account) - account.unmatched) * account.price());
+    Account writer = account.writer();
+    return Math.min(
+        Math.max(share, writersLevel - writer.debt()),
+        Math.max(trustLeft(account), trustLeft(writer)) * account.price());
   }
 
   /**
    * A price is a second old. So a caller's load may grow only as fast as it is seen to be matched.
    */
-  private double trust(Account account) {
-    return trustMillis
+  private double trustLeft(Account account) {
+    return trustMillis - account.unmatched
         + account.matchedWithin(aimMillis(), reviewedAtMillis)
-        + MOST_GROWTH * account.billedRate() * (overrun ? LONGEST_LAG_MILLIS : lagMillis);
+        + account.billedRate() * (overrun ? LONGEST_LAG_MILLIS : MOST_GROWTH * lagMillis);
   }
 
   /**

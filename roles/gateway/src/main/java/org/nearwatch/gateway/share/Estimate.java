@@ -19,9 +19,12 @@ final class Estimate {
     return kind != Records.POST && kind != Records.SUBSCRIBE;
   }
 
-  static double millis(Write write) {
+  static int wordBytes(Write write) {
     byte[] record = write.subject();
-    int words = isRemoval(write) ? 0 : Records.wordsTo(record, 0) - Records.wordsFrom(record, 0);
-    return WRITE_MILLIS + WORD_BYTE_MILLIS * words + BYTE_MILLIS * record.length;
+    return isRemoval(write) ? 0 : Records.wordsTo(record, 0) - Records.wordsFrom(record, 0);
+  }
+
+  static double millis(Write write) {
+    return WRITE_MILLIS + WORD_BYTE_MILLIS * wordBytes(write) + BYTE_MILLIS * write.subject().length;
   }
 }

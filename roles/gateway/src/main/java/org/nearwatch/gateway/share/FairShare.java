@@ -11,9 +11,11 @@ import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.record.Records;
 import org.nearwatch.feed.Edit;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Outcome.Status;
@@ -30,12 +32,6 @@ import org.nearwatch.feed.Write;
 public final class FairShare {
   /** It leaves the last piece a second of the time that a request may take. */
   static final long PATIENCE_MILLIS = 4000;
-
-  /**
-   * What a caller may add in place of a refusal, once in that time: 3% of a node. So a cluster that
-   * has just started, and is slow for all, refuses no small request.
-   */
-  private static final double OVERDRAFT_MILLIS = 120;
 
   /** While somebody waits. Positions come no more often. */
   private static final long REVIEW_MILLIS = 10;
@@ -59,7 +55,9 @@ public final class FairShare {
 
   private record Request(
       Account account,
+      WriterCount.Writer writer,
       List<Write> writes,
+      int subscribes,
       long beganMillis,
       BooleanSupplier isAwaited,
       Log log,
@@ -77,9 +75,12 @@ public final class FairShare {
 
   private final Loop loop;
   private final LongPredicate isMatched;
+  private final LongSupplier slowestCopyMillis;
   private final LongPredicate mayBeAbandoned;
   private final ShareLedger ledger;
   private final Allowance allowance;
+  private final WriterCount writers = new WriterCount();
+  private final BulkPace bulk;
 
   /** Bounded by the server's room for requests. */
   private final Map<Account, Queue<Request>> waiting = new LinkedHashMap<>();
@@ -92,14 +93,17 @@ public final class FairShare {
    * Makes one that knows of no caller.
    *
    * @param isMatched says whether the cluster has worked through a position
+   * @param slowestCopyMillis gives the greatest lag of any copy in service
    * @param mayBeAbandoned says of a request of some age whether its caller may have given it up
    */
-  public FairShare(Loop loop, LongPredicate isMatched, LongPredicate mayBeAbandoned) {
+  public FairShare(Loop loop, LongPredicate isMatched, LongSupplier slowestCopyMillis, LongPredicate mayBeAbandoned) {
     this.loop = loop;
     this.isMatched = isMatched;
+    this.slowestCopyMillis = slowestCopyMillis;
     this.mayBeAbandoned = mayBeAbandoned;
     ledger = new ShareLedger(loop.nowMillis());
-    allowance = new Allowance(ledger);
+    allowance = new Allowance(ledger, writers);
+    bulk = new BulkPace(loop.nowMillis());
     reviewedAtMillis = loop.nowMillis() - REVIEW_MILLIS;
   }
 
@@ -120,10 +124,11 @@ public final class FairShare {
       log.append(writes, done);
       return;
     }
-    Account account = ledger.accountOf(payer, loop.nowMillis());
+    WriterCount.Writer writer = WriterCount.of(payer, writes);
+    Account account = ledger.accountOf(payer, writer, loop.nowMillis());
     offer(
         new Request(
-            account, writes, beganMillis, isAwaited, log, done, new ArrayList<>(writes.size())));
+            account, writer, writes, Write.count(writes, Records.SUBSCRIBE), beganMillis, isAwaited, log, done, new ArrayList<>(writes.size())));
   }
 
   /** To be called a few times a second. */
@@ -138,6 +143,7 @@ public final class FairShare {
     reviewedAtMillis = loop.nowMillis();
     ledger.advance(isMatched, allowance.aimMillis(), reviewedAtMillis);
     allowance.review(reviewedAtMillis);
+    bulk.review(slowestCopyMillis.getAsLong(), reviewedAtMillis);
     if (!waiting.isEmpty()) {
       serveWaiting();
     }
@@ -150,7 +156,7 @@ public final class FairShare {
 
   public void report(NodeStatus.Builder status) {
     status
-        .writer(ledger.writer(loop.nowMillis()))
+        .writer(writers.here(loop.nowMillis()))
         .figure("callers_waiting", waiting.size())
         .figure("requests_held_total", held)
         .figure("unmatched_work_millis", Math.round(ledger.debt()));
@@ -158,10 +164,11 @@ public final class FairShare {
 
   private void offer(Request request) {
     Account account = request.account();
+    writers.note(request.writer(), loop.nowMillis());
     if (loop.nowMillis() - reviewedAtMillis >= REVIEW_MILLIS) {
       review();
     }
-    double room = waiting.containsKey(account) ? 0 : room(account, waiting.size() + 1);
+    double room = waiting.containsKey(account) ? 0 : room(request, waiting.size() + 1);
     if (room > 0) {
       sendPiece(request, room);
       return;
@@ -174,8 +181,14 @@ public final class FairShare {
     reviewSoon();
   }
 
-  private double room(Account account, int rivals) {
-    return account.unansweredBytes < UNANSWERED_BYTES ? allowance.room(account, rivals) : 0;
+  private double room(Request request, int rivals) {
+    Account account = request.account();
+    if (account.unansweredBytes >= UNANSWERED_BYTES || bulk.holds(request.subscribes())) {
+      return 0;
+    }
+    double room = allowance.room(account, rivals);
+    double next = Estimate.millis(request.writes().get(request.outcomes().size()));
+    return room >= next * account.price() || account.unmatchedPieces == 0 ? room : 0;
   }
 
   private void reviewSoon() {
@@ -198,8 +211,9 @@ public final class FairShare {
     for (Map.Entry<Account, Queue<Request>> caller : callers) {
       Queue<Request> requests = caller.getValue();
       requests.removeIf(request -> isOverdue(request) && overdue.add(request));
-      while (!requests.isEmpty() && room(caller.getKey(), rivals) > 0) {
-        sendPiece(requests.remove(), room(caller.getKey(), rivals));
+      while (!requests.isEmpty() && room(requests.element(), rivals) > 0) {
+        Request next = requests.remove();
+        sendPiece(next, room(next, rivals));
       }
       rivals--;
     }
@@ -232,7 +246,7 @@ public final class FairShare {
     List<Write> rest = request.writes().subList(request.outcomes().size(), request.writes().size());
     double millis = request.account().price() * rest.stream().mapToDouble(Estimate::millis).sum();
     return (!request.outcomes().isEmpty() && waiting.isEmpty() && allowance.mayFinish(millis))
-        || (millis <= OVERDRAFT_MILLIS && request.account().takeOverdraft(loop.nowMillis()));
+        || request.account().takeOverdraft(millis, loop.nowMillis());
   }
 
   /** At least one write goes, whatever it costs. */
@@ -243,10 +257,11 @@ public final class FairShare {
     int bytes = 0;
     double estimate = 0;
     double most = roomMillis / request.account().price();
-    while (to < writes.size() && estimate < most && bytes < PIECE_BYTES) {
+    while (to < writes.size() && (to == from || estimate + Estimate.millis(writes.get(to)) <= most) && bytes < PIECE_BYTES) {
       bytes += writes.get(to).subject().length;
       estimate += Estimate.millis(writes.get(to++));
     }
+    bulk.send(Write.count(writes.subList(from, to), Records.SUBSCRIBE));
     ShareLedger.Piece piece = ledger.send(request.account(), estimate, bytes, loop.nowMillis());
     request
         .log()

@@ -9,7 +9,6 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
-import org.nearwatch.core.cluster.NodeStatus;
 
 /**
  * Follows each piece that goes to the log until it is matched and billed, and keeps the accounts.
@@ -52,11 +51,14 @@ final class ShareLedger {
     }
   }
 
+  private record Caller(Payer payer, WriterCount.Writer writer) {}
+
   /** The least lately used first. */
-  private final LinkedHashMap<Long, Account> accounts = new LinkedHashMap<>(16, 0.75f, true);
+  private final LinkedHashMap<Caller, Account> accounts = new LinkedHashMap<>(16, 0.75f, true);
 
   private final Set<Account> debtors = new LinkedHashSet<>();
-  private final Account everyone = new Account(1);
+  private final Account everyone = new Account(1, null);
+  private final Map<WriterCount.Writer, Account> pools = new LinkedHashMap<>();
   private final LinkedHashSet<Piece> unanswered = new LinkedHashSet<>();
   private final ArrayDeque<Piece> unmatched = new ArrayDeque<>();
   private final ArrayDeque<Piece> unbilled = new ArrayDeque<>();
@@ -75,25 +77,18 @@ final class ShareLedger {
     repricedAtMillis = nowMillis;
   }
 
-  Account accountOf(Payer payer, long nowMillis) {
-    Account account = accounts.computeIfAbsent(payer.id(), _ -> new Account(everyone.price()));
+  Account accountOf(Payer payer, WriterCount.Writer writer, long nowMillis) {
+    Account account = accounts.computeIfAbsent(new Caller(payer, writer), this::newAccount);
     account.seenAtMillis = nowMillis;
-    account.presentUntilMillis = nowMillis + payer.presentMillis();
     return account;
   }
 
-  /** As {@link NodeStatus#writer} has it. */
-  long writer(long nowMillis) {
-    long writer = NodeStatus.NO_WRITER;
-    for (Map.Entry<Long, Account> each : accounts.reversed().entrySet()) {
-      if (each.getValue().presentUntilMillis < nowMillis) {
-        break;
-      } else if (writer != NodeStatus.NO_WRITER) {
-        return NodeStatus.SEVERAL_WRITERS;
-      }
-      writer = each.getKey();
+  private Account newAccount(Caller caller) {
+    if (caller.payer().isToken()) {
+      return new Account(everyone.price(), null);
     }
-    return writer;
+    Account pool = pools.computeIfAbsent(caller.writer(), _ -> new Account(everyone.price(), null));
+    return new Account(pool.price(), pool);
   }
 
   Piece send(Account account, double estimate, int bytes, long nowMillis) {
@@ -101,8 +96,7 @@ final class ShareLedger {
     Piece piece = new Piece(account, estimate, bytes, nowMillis);
     unanswered.add(piece);
     debtors.add(account);
-    account.unmatchedPieces++;
-    account.unmatched += estimate;
+    account.owe(estimate, 1);
     account.sent += estimate;
     account.unansweredBytes += bytes;
     debt += estimate * account.price();
@@ -142,10 +136,9 @@ final class ShareLedger {
 
   private void release(Piece piece) {
     Account account = piece.account;
-    account.unmatched -= piece.estimate;
+    account.owe(-piece.estimate, -1);
     debt -= piece.estimate * account.price();
-    if (--account.unmatchedPieces == 0) {
-      account.unmatched = 0;
+    if (account.unmatchedPieces == 0) {
       debtors.remove(account);
     }
   }
@@ -209,6 +202,7 @@ final class ShareLedger {
     // While nothing is matched nothing is learnt, and so nothing is forgotten.
     double kept = unbilled.isEmpty() ? 1 : Account.MEMORY_MILLIS / (Account.MEMORY_MILLIS + millis);
     everyone.reprice(1, kept);
+    pools.values().forEach(pool -> pool.reprice(everyone.price(), kept));
     recentCost = 0;
     for (Account account : accounts.values()) {
       account.reprice(everyone.price(), kept);

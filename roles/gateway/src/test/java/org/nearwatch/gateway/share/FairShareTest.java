@@ -15,7 +15,6 @@ import org.nearwatch.feed.Outcome.Status;
 import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.share.Pipeline.Copy;
 import org.nearwatch.gateway.share.Pipeline.Poster;
-import org.nearwatch.testkit.KnownBug;
 
 class FairShareTest {
   private final List<Outcome> outcomes = new ArrayList<>();
@@ -51,6 +50,53 @@ class FairShareTest {
     assertThat(other.worstMillis).isLessThan(300);
     assertThat(other.refused).isZero();
     assertThat(flood.usedMillis).isGreaterThan(0.5 * 20_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 900, 0.2", "2, 900, 1", "4, 16000, 20"})
+  void withoutKeysAFloodOfLongPostsDelaysNobody(int connections, int wordBytes, double millisEach) {
+    pipeline = new Pipeline(2);
+    Poster other = ordinary().withoutKey();
+    pipeline.run(10);
+    Poster flood = pipeline.poster(wordBytes, millisEach).withoutKey().greedily(connections, 500);
+    pipeline.run(8);
+    assertThat(other.worstMillis).as("before its price is known").isLessThan(2000);
+    other.forget();
+    flood.forget();
+    pipeline.run(20);
+    assertThat(other.worstMillis).isLessThan(300);
+    assertThat(other.refused).isZero();
+    assertThat(flood.usedMillis).isGreaterThan(0.5 * 20_000);
+  }
+
+  @Test
+  void withoutKeysAFloodOfShortPostsIsABulkLoadThatOtherConnectionsPass() {
+    Poster other = pipeline.poster(60, 0.015).withoutKey().steadily(1000);
+    Poster flood = pipeline.poster(60, 0.1).withoutKey().greedily(64, 1000);
+    pipeline.run(20);
+    other.forget();
+    pipeline.run(20);
+    assertThat(flood.refused).isPositive();
+    assertThat(other.refused).isZero();
+    assertThat(other.worstMillis).isLessThan(2000);
+  }
+
+  /** The surge takes 90% of the matcher's time, and the way through the log is slow as well. */
+  @Test
+  void withoutKeysOneProgramsConnectionsAreNotHeldBackForEachOtherInASurge() {
+    pipeline = new Pipeline(2);
+    Poster posts = pipeline.poster(40, 0.006).withoutKey().steadily(40_000);
+    Poster subscribes = pipeline.subscriber(0.002).withoutKey().steadily(2500);
+    pipeline.run(10);
+    posts.forget();
+    pipeline.logMillis = 200;
+    subscribes.aSecond = 30_000;
+    for (int second = 1; second <= 10; second++) {
+      posts.millisEach = Math.min(0.021, 0.006 + 0.005 * second);
+      pipeline.run(1);
+    }
+    assertThat(posts.worstMillis).isLessThan(300);
+    assertThat(posts.refused + subscribes.refused).isZero();
   }
 
   @Test
@@ -185,37 +231,21 @@ class FairShareTest {
         .allMatch(each -> each.refused == 0);
   }
 
-  /** 800 posts a second for a matcher of 200, in the 100 s after it has settled. */
-  private Poster unbilledLoad() {
+  /** 800 posts a second for a matcher of 200. */
+  @Test
+  void aLoadThatNoBillShowsIsUnderFifteenSecondsBehind() {
     pipeline.billsShowTheLoad = false;
     Poster posts = pipeline.poster(60, 5).steadily(800);
     pipeline.run(300);
     posts.forget();
     pipeline.run(100);
-    return posts;
-  }
-
-  @Test
-  void aLoadThatNoBillShowsIsBoundedToo() {
-    Poster posts = unbilledLoad();
-    assertThat(posts.worstLagMillis).isLessThan(45_000);
+    assertThat(posts.worstLagMillis).isLessThan(15_000);
     assertThat(posts.usedMillis).isGreaterThan(0.75 * 100_000);
-  }
-
-  @Test
-  @KnownBug(
-      value = "a load that no bill shows is slowed only once it is 20 s behind",
-      failsWith = "to be less than: 15000L")
-  void aLoadThatNoBillShowsIsUnderFifteenSecondsBehind() {
-    assertThat(unbilledLoad().worstLagMillis).isLessThan(15_000);
   }
 
   /** The copies match 280,000 and 140,000 writes a second. */
   @ParameterizedTest
   @ValueSource(ints = {1, 8})
-  @KnownBug(
-      value = "writes are paced by each group's best copy alone",
-      failsWith = "[the slow copy's lag]")
   void aBulkLoadGoesAtTheSpeedOfTheSlowestCopyAndPostsPass(int gateways) {
     pipeline = new Pipeline(gateways);
     Copy slow = pipeline.slowerCopy(0.5);

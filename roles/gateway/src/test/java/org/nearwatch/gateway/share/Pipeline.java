@@ -27,6 +27,7 @@ import org.nearwatch.testkit.SimWorld;
 final class Pipeline {
   private static final int LOG_MILLIS = 25;
   private static final int POSITION_MILLIS = 50;
+  private static final int LAGS_MILLIS = 100;
   private static final int REPORT_MILLIS = 500;
   private static final int LARGEST_BATCH = 1000;
 
@@ -53,12 +54,16 @@ final class Pipeline {
       this.partOfSpeed = partOfSpeed;
     }
 
+    private long lagMillis() {
+      return queue.isEmpty() ? 0 : loop.nowMillis() - queue.getFirst().ackedAtMillis();
+    }
+
     private void workOn() {
       if (queue.isEmpty()) {
         return;
       }
       worstLagMillis =
-          Math.max(worstLagMillis, loop.nowMillis() - queue.getFirst().ackedAtMillis());
+          Math.max(worstLagMillis, lagMillis());
       worstLagPositions = Math.max(worstLagPositions, end - matched);
       if (speed > 0 && billsShowTheLoad) {
         worked.add(matched + 1);
@@ -115,17 +120,19 @@ final class Pipeline {
   private List<Report> heard = List.of();
   private long end;
   private long told;
-  private long callers;
+  private long toldSlowestMillis;
+  private int callers;
 
   Pipeline(int gatewayCount) {
     for (int i = 0; i < gatewayCount; i++) {
-      FairShare gateway = new FairShare(loop, at -> at <= told, _ -> gatewaysWerePaused);
+      FairShare gateway = new FairShare(loop, at -> at <= told, () -> toldSlowestMillis, _ -> gatewaysWerePaused);
       gateways.add(gateway);
       loop.every(50, gateway::review);
       loop.every(250, () -> gateway.read(roster()));
     }
     workOn();
     loop.every(POSITION_MILLIS, () -> told = best.matched);
+    loop.every(LAGS_MILLIS, () -> toldSlowestMillis = copies.getLast().lagMillis());
     loop.every(REPORT_MILLIS, this::report);
   }
 
@@ -210,6 +217,8 @@ final class Pipeline {
     long worstLagMillis;
 
     private int turn;
+    private boolean hasKey = true;
+    private final ArrayDeque<Payer> idleConnections = new ArrayDeque<>();
 
     Poster(Write write, double millisEach) {
       this.write = write;
@@ -221,6 +230,18 @@ final class Pipeline {
       worstMillis = 0;
       worstLagMillis = 0;
       worstAnswerMillis = 0;
+    }
+
+    /** Each request under way then has a connection to itself. */
+    Poster withoutKey() {
+      hasKey = false;
+      return this;
+    }
+
+    private Payer connect() {
+      return idleConnections.isEmpty()
+          ? Payer.ofConnection(callers++)
+          : idleConnections.removeLast();
     }
 
     Poster steadily(int firstRate) {
@@ -252,15 +273,19 @@ final class Pipeline {
             sent += writes.size();
             loop.schedule(logMillis, () -> answered.accept(store(writes.size(), beganMillis)));
           };
+      Payer payer = hasKey ? caller : connect();
       through
           .get(turn++ % through.size())
           .send(
-              caller,
+              payer,
               Collections.nCopies(count, write),
               beganMillis,
               () -> !hasLeft,
               log,
               outcomes -> {
+                if (!hasKey) {
+ idleConnections.add(payer);
+}
                 refused += outcomes.stream().filter(each -> !each.isInFeed()).count();
                 worstAnswerMillis = Math.max(worstAnswerMillis, loop.nowMillis() - beganMillis);
                 done.accept(outcomes);

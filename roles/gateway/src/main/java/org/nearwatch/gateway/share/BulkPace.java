@@ -1,0 +1,57 @@
+package org.nearwatch.gateway.share;
+
+import java.util.ArrayDeque;
+
+/**
+ * Holds a bulk load of subscribes to the speed of the slowest copy in service. Results need only
+ * each group's best copy, but one that falls behind leaves service, and its group has no stand-in.
+ *
+ * <p>That copy may have as many subscribes before it as it has taken in the last 1.5 s.
+ */
+final class BulkPace {
+  /** With the swings round it, the lag stays under the 4 s at which a copy leaves service. */
+  private static final double AIM_MILLIS = 1500;
+
+  /** Only its size tells a load from a surge, which must not wait for one copy. */
+  private static final int LARGEST_SURGE = 400_000;
+
+  /** Somewhat more than the churn of 40 million subscriptions. */
+  private static final int CHURN_A_MILLI = 3;
+
+  private record Mark(long atMillis, long sent) {}
+
+  /** At most one for each review that the copy is behind by. */
+  private final ArrayDeque<Mark> marks = new ArrayDeque<>();
+
+  private long sent;
+  private long taken;
+  private double takenLately;
+  private long surgeLeft = LARGEST_SURGE;
+  private long reviewedAtMillis;
+
+  BulkPace(long nowMillis) {
+    reviewedAtMillis = nowMillis;
+  }
+
+  void send(int subscribes) {
+    sent += subscribes;
+    surgeLeft = Math.max(0, surgeLeft - subscribes);
+  }
+
+  void review(long slowestCopyMillis, long nowMillis) {
+    long millis = nowMillis - reviewedAtMillis;
+    reviewedAtMillis = nowMillis;
+    surgeLeft = Math.min(LARGEST_SURGE, surgeLeft + CHURN_A_MILLI * millis);
+    takenLately *= AIM_MILLIS / (AIM_MILLIS + millis);
+    marks.add(new Mark(nowMillis, sent));
+    while (!marks.isEmpty() && marks.getFirst().atMillis() <= nowMillis - slowestCopyMillis) {
+      takenLately += (double) (marks.getFirst().sent() - taken);
+      taken = marks.removeFirst().sent();
+    }
+  }
+
+  /** Whether a request with so many subscribes must wait. */
+  boolean holds(int subscribes) {
+    return subscribes > surgeLeft && sent - taken > takenLately;
+  }
+}

@@ -1,0 +1,77 @@
+package org.nearwatch.gateway.share;
+
+import java.util.List;
+import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.Roster;
+import org.nearwatch.feed.Write;
+
+/**
+ * Tells whether the whole cluster has one writer, who can delay nobody else.
+ *
+ * <p>Each token is a writer. Connections without one cannot be: a program opens more of them as
+ * soon as it has to wait, and would then be held back for its own sake. So they count as one writer
+ * for each length of write.
+ */
+final class WriterCount {
+  /** The lengths are under 256 bytes of words, under 4,096, and more. */
+  private static final int SHORT_BYTES = 256;
+
+  private static final int LONG_BYTES = 4096;
+
+  /** One program may follow another, and nothing shows that the first will be back. */
+  private static final long KEYLESS_MILLIS = 2000;
+
+  /** It counts for {@code presentMillis} after it last had something to send. */
+  record Writer(long id, long presentMillis) {}
+
+  private long elsewhere = NodeStatus.NO_WRITER;
+  private long last = NodeStatus.NO_WRITER;
+  private long lastUntilMillis = Long.MIN_VALUE;
+  private long otherUntilMillis = Long.MIN_VALUE;
+
+  static Writer of(Payer payer, List<Write> writes) {
+    return payer.isToken()
+        ? new Writer(payer.id(), ShareLedger.FORGET_MILLIS)
+        : new Writer(byLength(writes), KEYLESS_MILLIS);
+  }
+
+  void note(Writer writer, long nowMillis) {
+    if (writer.id() != last) {
+      last = writer.id();
+      otherUntilMillis = Math.max(otherUntilMillis, lastUntilMillis);
+    }
+    lastUntilMillis = nowMillis + writer.presentMillis();
+  }
+
+  private static int byLength(List<Write> writes) {
+    long bytes = writes.stream().mapToLong(Estimate::wordBytes).sum() / writes.size();
+    return bytes < SHORT_BYTES ? 1 : bytes < LONG_BYTES ? 2 : 3;
+  }
+
+  void read(Roster roster) {
+    elsewhere =
+        roster.sightings().values().stream()
+            .filter(Roster.Sighting::up)
+            .mapToLong(each -> each.status().writer())
+            .reduce(NodeStatus.NO_WRITER, WriterCount::together);
+  }
+
+  /** This gateway's, as {@link NodeStatus#writer} has it. */
+  long here(long nowMillis) {
+    if (nowMillis <= otherUntilMillis) {
+      return NodeStatus.SEVERAL_WRITERS;
+    }
+    return nowMillis <= lastUntilMillis ? last : NodeStatus.NO_WRITER;
+  }
+
+  boolean areSeveral(long nowMillis) {
+    return together(here(nowMillis), elsewhere) == NodeStatus.SEVERAL_WRITERS;
+  }
+
+  private static long together(long one, long other) {
+    if (one == NodeStatus.NO_WRITER || one == other) {
+      return other;
+    }
+    return other == NodeStatus.NO_WRITER ? one : NodeStatus.SEVERAL_WRITERS;
+  }
+}
