@@ -9,6 +9,9 @@ import io.netty.channel.ChannelOption;
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import java.util.List;
 import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.delivery.EventSink;
 import org.nearwatch.delivery.SharedPost;
@@ -48,6 +51,7 @@ final class EventStream implements EventSink {
   /** With the time between sweeps, this stays under the 8 s of silence that the clients allow. */
   private static final long QUIET_NANOS = 2_000_000_000;
 
+  private static final Logger LOG = LoggerFactory.getLogger(EventStream.class);
   private static final String COMMENT = ":\n\n";
 
   /** An EventSource returns after any close, so tell it that there is no hurry. */
@@ -56,6 +60,7 @@ final class EventStream implements EventSink {
   private final Shared shared;
   private final Caller caller;
   private final Results results;
+  private final AtomicReference<String> lastRefusal;
 
   private final JsonOut unflushed;
 
@@ -84,6 +89,7 @@ final class EventStream implements EventSink {
     this.caller = caller;
     this.events = events;
     results = thread.results();
+    lastRefusal = thread.lastRefusal();
     unflushed = thread.unflushed();
     unanswered = exchange;
     channel = exchange.channel();
@@ -180,6 +186,9 @@ final class EventStream implements EventSink {
     if (unanswered != null) {
       unanswered.fail(Problem.unavailable(reason));
     } else {
+      if (!reason.equals(lastRefusal.getAndSet(reason))) {
+        LOG.warn("ending streams: {}", reason);
+      }
       closeWhenSent();
     }
   }
