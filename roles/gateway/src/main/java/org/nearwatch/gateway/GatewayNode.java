@@ -147,7 +147,9 @@ public final class GatewayNode implements Node {
     changer = new PlanChanger(loop, plans, writer);
     singles = new WriteCoalescer(loop, writer::append);
     storeProgress = new StoreProgress(store);
-    shares = new FairShare(loop, this::isMatched, () -> delivery.lags().slowestCopy(), writer::mayBeAbandoned);
+    shares =
+        new FairShare(
+            loop, this::isMatched, () -> delivery.lags().slowestCopy(), writer::mayBeAbandoned);
     loop.every(REVIEW_MILLIS, this::reviewLag);
     loop.every(REVIEW_MILLIS, this::vouchForPlan);
     loop.every(ROSTER_MILLIS, this::reviewGroups);

@@ -9,8 +9,6 @@ import io.netty.channel.ChannelOption;
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import java.util.List;
 import java.util.Objects;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.delivery.EventSink;
@@ -22,6 +20,8 @@ import org.nearwatch.gateway.access.Right;
 import org.nearwatch.gateway.json.Events;
 import org.nearwatch.gateway.json.JsonOut;
 import org.nearwatch.gateway.json.Results;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Writes one stream's events to its connection, on that connection's event loop. */
 final class EventStream implements EventSink {

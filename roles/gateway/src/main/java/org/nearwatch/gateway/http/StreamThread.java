@@ -12,9 +12,20 @@ import org.nearwatch.gateway.json.Results;
  * @param lastRefusal why a stream was last ended, since thousands may be for one reason
  */
 record StreamThread(
-    Streamer streamer, Results results, JsonOut unflushed, LoopLoad load, Outlet.Waiting waiting, AtomicReference<String> lastRefusal) {
+    Streamer streamer,
+    Results results,
+    JsonOut unflushed,
+    LoopLoad load,
+    Outlet.Waiting waiting,
+    AtomicReference<String> lastRefusal) {
   /** To be called on that loop. */
   StreamThread(Streamer streamer) {
-    this(streamer, new Results(), new JsonOut(), new LoopLoad(), new Outlet.Waiting(), new AtomicReference<>(""));
+    this(
+        streamer,
+        new Results(),
+        new JsonOut(),
+        new LoopLoad(),
+        new Outlet.Waiting(),
+        new AtomicReference<>(""));
   }
 }

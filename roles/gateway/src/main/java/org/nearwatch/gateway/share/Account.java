@@ -10,8 +10,9 @@ final class Account {
   static final double MEMORY_MILLIS = 2000;
 
   /**
-   * What a caller may add in place of a refusal, once in the time that a request may wait: 3% of a node. So a cluster that
-   * has just started, and is slow for all, refuses no small request. A pool's connections share it.
+   * What a caller may add in place of a refusal, once in the time that a request may wait: 3% of a
+   * node. So a cluster that has just started, and is slow for all, refuses no small request. A
+   * pool's connections share it.
    */
   private static final double OVERDRAFT_MILLIS = 120;
 
@@ -84,8 +85,8 @@ final class Account {
     matched = matchedWithin(withinMillis, nowMillis) + estimateMillis;
     matchedAtMillis = nowMillis;
     if (pool != null) {
- pool.onMatched(estimateMillis, withinMillis, nowMillis);
-}
+      pool.onMatched(estimateMillis, withinMillis, nowMillis);
+    }
   }
 
   double matchedWithin(double millis, long nowMillis) {
@@ -112,16 +113,16 @@ final class Account {
 
   void open(double estimateMillis) {
     openEstimate += estimateMillis;
- if (pool != null) {
- pool.open(estimateMillis);
-}
+    if (pool != null) {
+      pool.open(estimateMillis);
+    }
   }
 
   void charge(double millis) {
     openBilled += millis;
- if (pool != null) {
- pool.charge(millis);
-}
+    if (pool != null) {
+      pool.charge(millis);
+    }
   }
 
   /** Writes that are not {@code complete} may have missed a bill, and say nothing of the price. */
@@ -132,9 +133,9 @@ final class Account {
       estimate += estimateMillis;
       billed += billedMillis;
     }
- if (pool != null) {
- pool.close(estimateMillis, billedMillis, complete);
-}
+    if (pool != null) {
+      pool.close(estimateMillis, billedMillis, complete);
+    }
   }
 
   /** A price rises with the first bill that shows it, and falls only once all are in. */

@@ -42,7 +42,10 @@ final class Allowance {
   /** Writes beyond the usual rate may cost many times their price, until their bill comes. */
   private static final double MOST_GROWTH = 1.5;
 
-  /** A lag that has grown so long while writes were matched is from a load that no bill shows. That is then held to this lag, and has ended at half of it. */
+  /**
+   * A lag that has grown so long while writes were matched is from a load that no bill shows. That
+   * is then held to this lag, and has ended at half of it.
+   */
   private static final double LONGEST_LAG_MILLIS = 10_000;
 
   /** So one large batch is stored whole, also by a cluster that has just started. */
@@ -137,7 +140,8 @@ final class Allowance {
    * A price is a second old. So a caller's load may grow only as fast as it is seen to be matched.
    */
   private double trustLeft(Account account) {
-    return trustMillis - account.unmatched
+    return trustMillis
+        - account.unmatched
         + account.matchedWithin(aimMillis(), reviewedAtMillis)
         + account.billedRate() * (overrun ? LONGEST_LAG_MILLIS : MOST_GROWTH * lagMillis);
   }

@@ -25,6 +25,8 @@ final class Estimate {
   }
 
   static double millis(Write write) {
-    return WRITE_MILLIS + WORD_BYTE_MILLIS * wordBytes(write) + BYTE_MILLIS * write.subject().length;
+    return WRITE_MILLIS
+        + WORD_BYTE_MILLIS * wordBytes(write)
+        + BYTE_MILLIS * write.subject().length;
   }
 }

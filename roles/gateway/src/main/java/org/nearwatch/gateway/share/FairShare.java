@@ -96,7 +96,11 @@ public final class FairShare {
    * @param slowestCopyMillis gives the greatest lag of any copy in service
    * @param mayBeAbandoned says of a request of some age whether its caller may have given it up
    */
-  public FairShare(Loop loop, LongPredicate isMatched, LongSupplier slowestCopyMillis, LongPredicate mayBeAbandoned) {
+  public FairShare(
+      Loop loop,
+      LongPredicate isMatched,
+      LongSupplier slowestCopyMillis,
+      LongPredicate mayBeAbandoned) {
     this.loop = loop;
     this.isMatched = isMatched;
     this.slowestCopyMillis = slowestCopyMillis;
@@ -128,7 +132,15 @@ public final class FairShare {
     Account account = ledger.accountOf(payer, writer, loop.nowMillis());
     offer(
         new Request(
-            account, writer, writes, Write.count(writes, Records.SUBSCRIBE), beganMillis, isAwaited, log, done, new ArrayList<>(writes.size())));
+            account,
+            writer,
+            writes,
+            Write.count(writes, Records.SUBSCRIBE),
+            beganMillis,
+            isAwaited,
+            log,
+            done,
+            new ArrayList<>(writes.size())));
   }
 
   /** To be called a few times a second. */
@@ -257,7 +269,9 @@ public final class FairShare {
     int bytes = 0;
     double estimate = 0;
     double most = roomMillis / request.account().price();
-    while (to < writes.size() && (to == from || estimate + Estimate.millis(writes.get(to)) <= most) && bytes < PIECE_BYTES) {
+    while (to < writes.size()
+        && (to == from || estimate + Estimate.millis(writes.get(to)) <= most)
+        && bytes < PIECE_BYTES) {
       bytes += writes.get(to).subject().length;
       estimate += Estimate.millis(writes.get(to++));
     }

@@ -62,8 +62,7 @@ final class Pipeline {
       if (queue.isEmpty()) {
         return;
       }
-      worstLagMillis =
-          Math.max(worstLagMillis, lagMillis());
+      worstLagMillis = Math.max(worstLagMillis, lagMillis());
       worstLagPositions = Math.max(worstLagPositions, end - matched);
       if (speed > 0 && billsShowTheLoad) {
         worked.add(matched + 1);
@@ -125,7 +124,8 @@ final class Pipeline {
 
   Pipeline(int gatewayCount) {
     for (int i = 0; i < gatewayCount; i++) {
-      FairShare gateway = new FairShare(loop, at -> at <= told, () -> toldSlowestMillis, _ -> gatewaysWerePaused);
+      FairShare gateway =
+          new FairShare(loop, at -> at <= told, () -> toldSlowestMillis, _ -> gatewaysWerePaused);
       gateways.add(gateway);
       loop.every(50, gateway::review);
       loop.every(250, () -> gateway.read(roster()));
@@ -284,8 +284,8 @@ final class Pipeline {
               log,
               outcomes -> {
                 if (!hasKey) {
- idleConnections.add(payer);
-}
+                  idleConnections.add(payer);
+                }
                 refused += outcomes.stream().filter(each -> !each.isInFeed()).count();
                 worstAnswerMillis = Math.max(worstAnswerMillis, loop.nowMillis() - beganMillis);
                 done.accept(outcomes);
