@@ -1,6 +1,5 @@
 package org.nearwatch.gateway.share;
 
-import java.util.stream.Stream;
 import org.nearwatch.core.cluster.Roster;
 
 /**
@@ -62,11 +61,8 @@ final class Allowance {
   private double trustMillis;
   private long reviewedAtMillis;
 
-  /** A caller may owe this much, though the budget is used up. */
+  /** A writer may owe this much, though the budget is used up. */
   private double level;
-
-  /** And so may all the connections of one writer together. */
-  private double writersLevel;
 
   private boolean overrun;
 
@@ -106,15 +102,24 @@ final class Allowance {
         slack
             + Math.min(
                 sure * Math.min(hadMillis, lagMillis), MOST_GROWTH * ledger.demand() * lagMillis);
+    if (hasOneWriter() && lagMillis < AIM_ALONE_MILLIS) {
+      // Among many nodes one is always full, as in a move. It matters only once a queue forms.
+      budget = Math.max(budget, (1 - billing.busiestRole()) * LONGEST_WAY_MILLIS);
+    }
     trustMillis =
         FIRST_TRUST_MILLIS * (overrun ? 1 : StrictMath.pow(2, lagMillis / TRUST_DOUBLES_MILLIS));
-    level = fairLevel(ledger.debtors().stream());
-    writersLevel = fairLevel(ledger.debtors().stream().map(Account::writer).distinct());
+    level = fairLevel();
   }
 
   /** The largest debt, once the largest are cut to one size at which all fit in the budget. */
-  private double fairLevel(Stream<Account> debtors) {
-    double[] debts = debtors.mapToDouble(Account::debt).sorted().toArray();
+  private double fairLevel() {
+    double[] debts =
+        ledger.debtors().stream()
+            .map(Account::writer)
+            .distinct()
+            .mapToDouble(Account::debt)
+            .sorted()
+            .toArray();
     double rest = budget;
     for (int i = 0; i < debts.length; i++) {
       if (debts[i] * (debts.length - i) >= rest) {
@@ -128,11 +133,10 @@ final class Allowance {
   /** What a caller may add to its debt now, if so many callers in all are waiting to. */
   double room(Account account, int rivals) {
     double equalPart = budget / (ledger.debtors().size() + rivals);
-    double share =
-        Math.max((budget - ledger.debt()) / rivals, Math.max(level, equalPart) - account.debt());
+    double share = Math.max((budget - ledger.debt()) / rivals, equalPart - account.debt());
     Account writer = account.writer();
     return Math.min(
-        Math.max(share, writersLevel - writer.debt()),
+        Math.max(share, level - writer.debt()),
         Math.max(trustLeft(account), trustLeft(writer)) * account.price());
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -178,6 +179,21 @@ class FairShareTest {
     posts.forget();
     pipeline.run(5);
     assertThat(posts.worstMillis).isLessThan(100);
+  }
+
+  /** Among hundreds of matchers, one is always busy with a move, and some group is always late. */
+  @Test
+  void aLoneWriterWhoPicksGatewaysAtRandomSeldomWaitsForOneBusyCopy() {
+    pipeline = new Pipeline(9);
+    pipeline.idleMatchers = 9;
+    pipeline.slowerCopy(0.11);
+    pipeline.logMillis = 400;
+    Poster posts = pipeline.poster(40, 0.002).steadily(50_000);
+    posts.through = new Random(1).ints(5000, 0, 9).mapToObj(pipeline.gateways::get).toList();
+    pipeline.run(20);
+    posts.forget();
+    pipeline.run(30);
+    assertThat(posts.slow).as("those of its 1,500 requests that waited").isLessThan(15);
   }
 
   @Test

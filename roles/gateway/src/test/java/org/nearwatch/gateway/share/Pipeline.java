@@ -207,6 +207,9 @@ final class Pipeline {
     long refused;
     double usedMillis;
 
+    /** Requests that took longer than the log does. */
+    int slow;
+
     /** From sending to an answer. */
     long worstAnswerMillis;
 
@@ -227,6 +230,7 @@ final class Pipeline {
 
     void forget() {
       usedMillis = 0;
+      slow = 0;
       worstMillis = 0;
       worstLagMillis = 0;
       worstAnswerMillis = 0;
@@ -286,6 +290,7 @@ final class Pipeline {
                 if (!hasKey) {
                   idleConnections.add(payer);
                 }
+                slow += loop.nowMillis() - beganMillis > logMillis + 1 ? 1 : 0;
                 refused += outcomes.stream().filter(each -> !each.isInFeed()).count();
                 worstAnswerMillis = Math.max(worstAnswerMillis, loop.nowMillis() - beganMillis);
                 done.accept(outcomes);
