@@ -28,6 +28,9 @@ final class Round {
 
   private static final int MOST_TERMS = 1 << 15;
 
+  /** A matcher has up to 13 rounds open, and the store queues their answers on one link. */
+  private static final int MOST_SURVEY_BYTES = 2 << 20;
+
   private record Asking(Needs needs, Want want, Asked question) {}
 
   /** A question, and who will answer it: its surveys, or else this answer of the call. */
@@ -50,6 +53,7 @@ final class Round {
   private final Map<Survey.Subject, Survey> bySubject = new HashMap<>();
   private final Set<Survey> surveys = new LinkedHashSet<>();
   private int strangers;
+  private int surveyBytes;
   private int size;
   private int terms;
   private long lastWiden;
@@ -82,8 +86,11 @@ final class Round {
   private boolean findNeighbours(Asked question, Want want) {
     boolean hasAll = true;
     for (Survey.Subject subject : Survey.Subject.of(want)) {
-      question.surveys.add(bySubject.computeIfAbsent(subject, Survey::new));
-      hasAll &= !question.surveys.getLast().join(question.shared);
+      Survey survey = bySubject.computeIfAbsent(subject, Survey::new);
+      question.surveys.add(survey);
+      surveyBytes -= survey.answerBytes();
+      hasAll &= !survey.join(question.shared);
+      surveyBytes += survey.answerBytes();
     }
     return hasAll && !question.surveys.isEmpty();
   }
@@ -93,7 +100,10 @@ final class Round {
   }
 
   boolean isFull() {
-    return strangers >= MOST_QUESTIONS || size >= MOST_WANTS || terms >= MOST_TERMS;
+    return strangers >= MOST_QUESTIONS
+        || surveyBytes >= MOST_SURVEY_BYTES
+        || size >= MOST_WANTS
+        || terms >= MOST_TERMS;
   }
 
   /** Call it once, when all have been added. The surveys come last. */

@@ -3,6 +3,7 @@ package org.nearwatch.matcher.refill;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.Reach;
+import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.engine.Want;
 import org.nearwatch.storage.Question;
 import org.nearwatch.storage.StoredMatch;
@@ -37,6 +38,10 @@ final class SharedQuestion {
     count = want.after() == after ? count : SURPLUS * first.places();
     after = Math.min(after, want.after());
     rank = Math.max(rank, want.rank());
+  }
+
+  boolean hasWhere() {
+    return SubscribeFacts.of(first.subscribe(), 0).where().length > 0;
   }
 
   Question question() {

@@ -27,6 +27,14 @@ final class Survey {
   private static final int POSTS_A_MEMBER = 16;
   private static final int MOST_POSTS = 512;
 
+  /** Each spelling is a survey, and one more member can make all of them worth asking. */
+  private static final int MOST_SPELLINGS = 16;
+
+  /** What a post of the answer takes of the heap, and at most with its attributes. */
+  private static final int POST_BYTES = 80;
+
+  private static final int ATTRIBUTED_POST_BYTES = 560;
+
   /** Neighbours share a cell of about 1.5 km. */
   private static final int CELL_BITS = 17;
 
@@ -48,6 +56,7 @@ final class Survey {
         all.add(new Subject(latCell, lonCell, want.after() == 0, keyword));
       }
       return all.size() == SubscribeFacts.of(subscribe, 0).keywords()
+              && all.size() <= MOST_SPELLINGS
           ? all.stream().distinct().toList()
           : List.of();
     }
@@ -55,6 +64,7 @@ final class Survey {
 
   private final String keyword;
   private final List<SharedQuestion> members = new ArrayList<>(1);
+  private boolean needsAttributes;
   private double[] middle = {};
 
   /** The answer has every post that is nearer to the middle. Distances here are chords. */
@@ -69,11 +79,17 @@ final class Survey {
 
   /** Says whether it is the first. */
   boolean join(SharedQuestion member) {
+    needsAttributes |= member.hasWhere();
     return members.add(member) && members.size() == 1;
   }
 
   boolean isWorthAsking() {
     return members.size() >= CROWD;
+  }
+
+  /** The most heap that its answer will take. */
+  int answerBytes() {
+    return isWorthAsking() ? count() * (needsAttributes ? ATTRIBUTED_POST_BYTES : POST_BYTES) : 0;
   }
 
   private int count() {
@@ -94,7 +110,11 @@ final class Survey {
       after = Math.min(after, each.after());
     }
     return new Question(
-        subscribe, after, Reach.through(radius * radius), count(), /* withAttributes= */ true);
+        subscribe,
+        after,
+        Reach.through(radius * radius),
+        count(),
+        /* withAttributes= */ needsAttributes);
   }
 
   /** It is empty if the question was too costly. */

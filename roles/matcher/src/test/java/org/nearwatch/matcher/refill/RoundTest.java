@@ -1,0 +1,58 @@
+package org.nearwatch.matcher.refill;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscribeFacts;
+import org.nearwatch.core.record.Value;
+import org.nearwatch.core.record.Where;
+import org.nearwatch.engine.Engine;
+import org.nearwatch.engine.Want;
+
+class RoundTest {
+  private record Source(long position, boolean isServed, boolean isCurrent, boolean isSource)
+      implements Refiller.Standing {}
+
+  @ParameterizedTest
+  @CsvSource({"5, false", "5, true", "80, false", "80, true"})
+  void theAnswersForManyCrowdsTakeAFewMegabytes(int spellings, boolean filters) {
+    long bytes =
+        gather(32, spellings, filters).questions().stream()
+            .mapToLong(each -> each.count() * (each.withAttributes() ? 500L : 50L))
+            .sum();
+
+    assertThat(bytes).isBetween(1L, 8L << 20);
+  }
+
+  @Test
+  void oneCrowdSharesAQuestionForEachKeyword() {
+    Round round = gather(10_000, 5, /* filters= */ true);
+
+    assertThat(round.size()).isGreaterThan(2000);
+    assertThat(round.questions()).hasSize(5).allMatch(each -> each.withAttributes());
+  }
+
+  /** If there are filters, only the second of each crowd has one. */
+  private static Round gather(int crowd, int spellings, boolean filters) {
+    Needs needs = new Needs(0, new Engine(), new Source(1, true, true, true));
+    byte[] words =
+        IntStream.range(0, spellings).mapToObj(i -> "w" + i).collect(joining("\n")).getBytes(UTF_8);
+    byte[] cheap = new Where().between("price", null, new Value("5")).toBytes();
+    double far = Double.POSITIVE_INFINITY;
+    Round round = new Round();
+    for (int i = 0; !round.isFull(); i++) {
+      byte[] where = filters && i % crowd == 1 ? cheap : new byte[0];
+      var facts = new SubscribeFacts(4, false, far, spellings, new int[0], new byte[0], where);
+      byte[] subscribe =
+          Records.subscribe((i / crowd) << 20, i % crowd, 1, words, facts, new byte[0]);
+      round.add(needs, new Want(i + 1, 1, far, 5, 0, subscribe, new int[0], true, false));
+    }
+    return round;
+  }
+}
