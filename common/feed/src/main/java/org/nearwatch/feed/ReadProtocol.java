@@ -18,7 +18,7 @@ import org.nearwatch.core.wire.Format;
  * </pre>
  */
 public final class ReadProtocol {
-  public static final Format SERVICE = new Format("feed-read", 4);
+  public static final Format SERVICE = new Format("feed-read", 5);
 
   /** The same, with each tick's {@code outline} in its place. */
   public static final Format OUTLINES = new Format("feed-outline", 3);
@@ -27,7 +27,7 @@ public final class ReadProtocol {
    * For a {@link TickFetcher}. It sends the end of the tick that it wants. The reply repeats that
    * after its kind, and {@code TICKS} then has the one tick.
    */
-  public static final Format SINGLE_TICKS = new Format("feed-tick", 1);
+  public static final Format SINGLE_TICKS = new Format("feed-tick", 2);
 
   /** A server stops sending while this many bytes have not been taken. */
   public static final int WINDOW_BYTES = 4 << 20;

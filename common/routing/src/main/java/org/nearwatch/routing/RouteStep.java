@@ -31,6 +31,7 @@ public final class RouteStep {
   private long position;
   private long leaptTo;
   private int checksum;
+  private long run;
   private long wallMillis;
 
   RouteStep() {}
@@ -65,6 +66,7 @@ public final class RouteStep {
     tick = tickMessage.tick;
     position = tickMessage.end;
     checksum = tickMessage.checksumAfter;
+    run = tickMessage.run;
     wallMillis = tickMessage.wallMillis;
   }
 
@@ -144,6 +146,11 @@ public final class RouteStep {
   /** The feed's running checksum at {@link #position}. */
   public int checksum() {
     return checksum;
+  }
+
+  /** The run that the last tick names. */
+  public long run() {
+    return run;
   }
 
   /** The log's time of day at the last tick, for figures only. */

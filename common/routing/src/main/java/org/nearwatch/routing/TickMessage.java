@@ -14,7 +14,7 @@ import org.nearwatch.engine.Picks;
  * One tick for the groups of one ask. Each record is in it once.
  *
  * <pre>
- *   ask's id  newestTick  tick  start  end  wallMillis  checksumBefore:4  checksumAfter:4
+ *   ask's id  newestTick  tick  start  end  wallMillis  checksumBefore:4  checksumAfter:4  run:8
  *   steps:   those of a plan record that retire one of the groups, or set the format level
  *   items:   their count, then each record: position - previous position, bytes,
  *            and for a post or a remove the count of its items, then each: offset in the record, length;
@@ -32,6 +32,7 @@ public final class TickMessage {
   final long wallMillis;
   final int checksumBefore;
   final int checksumAfter;
+  final long run;
   final List<Step> steps;
 
   /** If it is here, every share is all its posts and the group's own changes. */
@@ -66,6 +67,7 @@ public final class TickMessage {
     wallMillis = in.varlong();
     checksumBefore = in.i32();
     checksumAfter = in.i32();
+    run = in.i64();
     require(start >= 0 && start < end, "does not move forward");
     steps = in.list(Step::read);
     items = new int[3 * in.count(2)];

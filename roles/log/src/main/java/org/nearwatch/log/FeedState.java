@@ -556,7 +556,7 @@ final class FeedState {
       tick = tick.chainedTo(checksum);
       checksum = tick.checksumAfter();
     }
-    effects.tick(tick, keyRows, plan);
+    effects.tick(tick.ofRun(runs.at(position)), keyRows, plan);
     keyRows.clear();
     tickFrom = records.size();
     tickCount = 0;

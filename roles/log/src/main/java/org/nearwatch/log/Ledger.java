@@ -287,7 +287,7 @@ final class Ledger {
   /** Queues the tick that the state machine has just made. */
   void add(Tick tick, WireWriter keyRows) {
     if (state.rules().haveChecksum()) {
-      tick.write(scratch.clear());
+      tick.writeStored(scratch.clear());
     } else {
       tick.writeWithoutChecksums(scratch.clear());
     }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.record.Tick;
+import org.nearwatch.feed.Runs;
 
 /**
  * Reads a log node's ticks back from its files, as far as they are vouched for. It also reads
@@ -91,6 +92,7 @@ final class StoredTicks implements TickSource {
       return;
     }
     long through = position();
+    Runs runs = ledger.state().history().runs();
     FrameSegment.Range range = segment.rangeAfter(after, maxBytes);
     loop.offload(
         () -> {
@@ -98,7 +100,7 @@ final class StoredTicks implements TickSource {
           range.read(
               (_, end, payload) -> {
                 if (end > after && end <= through) {
-                  ticks.add(Tick.readStored(payload));
+                  ticks.add(Tick.readStored(payload).ofRun(runs.at(end)));
                 }
               });
           return ticks;

@@ -417,7 +417,7 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     copy.position = step.position();
     copy.steppedAtMillis = loop.nowMillis();
     FeedMark.Point reached = new FeedMark.Point(step.position(), step.checksum());
-    tips.step(requireNonNull(copy.lastStep), reached);
+    tips.step(requireNonNull(copy.lastStep), reached, step.run());
     copy.lastStep = reached;
     copy.witness = copy.witness == null ? copy.lastStep : copy.witness;
   }

@@ -15,7 +15,6 @@ import org.nearwatch.core.plan.Branch;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.log.ModelConsensus;
-import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimDisk;
 
 /** A folder of a lost history returns when the log has trimmed all that could be compared. */
@@ -198,15 +197,15 @@ class TrimmedHistoryTest {
     return cluster;
   }
 
-  @Test
-  @KnownBug(
-      value = "a tick does not name its run, so an election can look like a rollback",
-      failsWith = "cannot vouch for this node's last posts")
-  void aMatcherThatMissedOnlyAnElectionGoesOnAfterItsLastTickWasTrimmed() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aMatcherThatMissedOnlyElectionsGoesOnAfterItsLastTickWasTrimmed(int elections) {
     BackEnd cluster = withAThirdCopy(1);
     cluster.cutFromLog("m3");
-    new Images(cluster, List.of()).putBack();
-    post(cluster);
+    for (int i = 0; i < elections; i++) {
+      new Images(cluster, List.of()).putBack();
+      post(cluster);
+    }
     cluster.await("m3", () -> cluster.status("m3").position() == cluster.history.position());
     cutOff(cluster);
     dropAndTrim(cluster);
@@ -215,6 +214,23 @@ class TrimmedHistoryTest {
     cutFrom(cluster, "r1", "r2");
 
     assertThatCode(() -> cluster.world.runFor(15_000)).doesNotThrowAnyException();
+  }
+
+  /** The log still has the run that the lost ticks name, but it ends before them. */
+  @Test
+  void aMatcherThatMissedAnElectionAndARollbackIntoThatRunLendsNoLostPost() {
+    BackEnd cluster = withAThirdCopy(1);
+    cluster.cutFromLog("m3");
+    new Images(cluster, List.of()).putBack();
+    cluster.history.postUnwanted(10);
+    rest(cluster);
+    Images images = new Images(cluster, OTHERS);
+    post(cluster);
+    cluster.await("m3", () -> cluster.status("m3").position() == cluster.history.position());
+    cutOff(cluster);
+    useAgainAndTrim(cluster, images);
+
+    assertStopsAndLendsNoLostPost(cluster);
   }
 
   private static void cutOff(BackEnd cluster) {

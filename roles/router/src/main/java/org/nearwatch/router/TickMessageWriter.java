@@ -28,6 +28,7 @@ public final class TickMessageWriter {
     out.clear().u8(RouteProtocol.Reply.DELIVERY.ordinal()).varint(askId).varint(newestTick);
     out.varint(tick.number()).varint(tick.startPosition()).varint(tick.endPosition());
     out.varint(tick.wallMillis()).i32(tick.checksumBefore()).i32(tick.checksumAfter());
+    out.i64(tick.run());
     out.list(
         routed.steps.stream()
             .filter(

@@ -11,8 +11,8 @@ import org.nearwatch.feed.Runs;
 
 /**
  * Which feed a copy has followed, up to any position: the runs, as far as the log has named them
- * with a checksum that the copy has too, and the checksum of each tick since. A tick does not name
- * its run, and a log has no checksum for a position that it has leapt over or not come to.
+ * with a checksum that the copy has too, and the checksum of each tick since. A log has no checksum
+ * for a position that it has leapt over or not come to.
  */
 final class Ancestry {
   /** Minutes of ticks. Those that are forgotten count as another feed's. */

@@ -119,7 +119,7 @@ public abstract class RouteTap implements SimNetwork.Tap {
   /** Says of each item whether it is a post's. */
   private static List<Boolean> readAsFarAsShares(WireReader in) {
     skipNumbers(in, 6);
-    in.skip(2 * Integer.BYTES);
+    in.skip(2 * Integer.BYTES + Long.BYTES);
     var _ = in.list(Step::read);
     List<Boolean> arePosts = new ArrayList<>();
     for (int items = in.varint(); arePosts.size() < items; ) {

@@ -54,10 +54,10 @@ final class Recovery {
 
   /** Every stream, and a read of every subscription at every gateway, reaches the feed's end. */
   void checkFresh() {
-    checkFresh(cluster.all(Role.GATEWAY), watchers);
+    checkFresh(cluster.all(Role.GATEWAY));
   }
 
-  void checkFresh(List<NodeSpec> gateways, List<Watcher> watchers) {
+  void checkFresh(List<NodeSpec> gateways) {
     long end = feed.end();
     Set<String> unread = new TreeSet<>();
     for (NodeSpec gateway : gateways) {

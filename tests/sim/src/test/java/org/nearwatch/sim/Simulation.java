@@ -21,8 +21,8 @@ final class Simulation {
   final Readers readers;
   final Writers writers;
   final Sellers sellers;
+  final List<Watcher> watchers = new ArrayList<>();
   private final Dice dice;
-  private final List<Watcher> watchers = new ArrayList<>();
   private final Faults faults;
   private final AimedFaults aimed;
   private final Hoard hoard;

@@ -1,6 +1,5 @@
 package org.nearwatch.sim;
 
-import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -68,9 +67,5 @@ final class Trace {
 
   String whereabouts() {
     return "at " + world.nowMillis() + " ms, last on " + lastNode;
-  }
-
-  Address lastNode() {
-    return Objects.requireNonNull(lastNode);
   }
 }

@@ -26,6 +26,7 @@ final class Watcher {
   private final List<Subscription> known;
   private final boolean delta;
   private @Nullable Connection connection;
+  private List<NodeSpec> gateways;
   private boolean fickle = true;
   private long progress;
 
@@ -37,11 +38,17 @@ final class Watcher {
     this.dice = dice;
     this.known = known;
     this.delta = delta;
+    gateways = cluster.all(Role.GATEWAY);
     cluster.world.after(dice.below(LOOK_MILLIS), this::look);
   }
 
   void setFickle(boolean value) {
     fickle = value;
+  }
+
+  /** It leaves any other gateway, as it does a dead one. */
+  void keepTo(List<NodeSpec> some) {
+    gateways = some;
   }
 
   /** The highest position at which it has known all of its results. */
@@ -70,7 +77,10 @@ final class Watcher {
     if (!fickle || dice.oneIn(8)) {
       open.stream.setStalled(fickle && dice.oneIn(5));
     }
-    boolean lost = open.stream.isOver() || !cluster.isRunning(open.node, open.gateway);
+    boolean lost =
+        open.stream.isOver()
+            || !cluster.isRunning(open.node, open.gateway)
+            || !gateways.contains(open.node);
     if (lost || (fickle && dice.oneIn(25))) {
       progress = progress();
       open.close();
@@ -100,7 +110,7 @@ final class Watcher {
   }
 
   private void connect(CheckedStream stream, long least) {
-    NodeSpec node = dice.any(cluster.all(Role.GATEWAY));
+    NodeSpec node = dice.any(gateways);
     Connection opened = new Connection(node, stream);
     List<@Nullable SubscriptionKey> keys =
         stream.unended().stream().map(each -> each == null ? null : each.key).toList();

@@ -17,6 +17,8 @@ import org.nearwatch.core.plan.Shard;
 class ZoneLossTest {
   private static final int ZONES = 3;
 
+  private boolean zoneIsDown;
+
   enum Loss {
     POWER_CUT,
     FREEZE,
@@ -32,6 +34,7 @@ class ZoneLossTest {
     Simulation simulation = inZones(seed, offering, delay);
     Cluster cluster = simulation.cluster;
     simulation.calm();
+    keepStreamsFresh(simulation);
     for (String zone : cluster.all().stream().map(NodeSpec::zone).distinct().toList()) {
       List<NodeSpec> lost = cluster.all().stream().filter(n -> n.zone().equals(zone)).toList();
       List<NodeSpec> left = cluster.all().stream().filter(n -> !lost.contains(n)).toList();
@@ -44,9 +47,13 @@ class ZoneLossTest {
               left.forEach(other -> cluster.world.network().cut(node.address(), other.address()));
         }
       }
+      simulation.watchers.forEach(watcher -> watcher.keepTo(gateways));
+      zoneIsDown = true;
       // Too soon for any repair: the copies that were elsewhere must do.
       simulation.world.runFor(1500);
-      simulation.recovery.checkFresh(gateways, List.of());
+      long end = simulation.feed.end();
+      simulation.recovery.checkFresh(gateways);
+      simulation.world.await("a write", 500, () -> simulation.feed.end() > end);
       // A shard's third copy needs a third store node.
       boolean storesSuffice = left.stream().filter(n -> n.role() == Role.STORE).count() >= 3;
       simulation.recovery.await(
@@ -58,12 +65,14 @@ class ZoneLossTest {
                   .filter(lost::contains)
                   .map(n -> n.name() + " is still a holder")
                   .toList());
-      simulation.recovery.checkFresh(gateways, List.of());
+      simulation.recovery.checkFresh(gateways);
 
+      zoneIsDown = false;
+      simulation.watchers.forEach(watcher -> watcher.keepTo(cluster.all(Role.GATEWAY)));
       simulation.world.network().heal();
       lost.forEach(node -> cluster.machine(node).setPaused(false));
       lost.forEach(cluster::start);
-      calmUnderASupervisor(simulation, loss == Loss.POWER_CUT ? List.of() : lost);
+      simulation.calm();
       Plan plan = simulation.feed.plan();
       for (Shard shard : plan.shards()) {
         assertThat(plan.nodes(shard.stores()).stream().map(NodeSpec::zone).distinct())
@@ -88,21 +97,13 @@ class ZoneLossTest {
     assertThat(simulation.trace.counts().keySet()).anyMatch(kind -> kind.startsWith("fault: "));
   }
 
-  /**
-   * It is a known issue that a matcher which ran on, but was away from an election until a trim,
-   * may stop. Each may do so once.
-   */
-  private static void calmUnderASupervisor(Simulation simulation, List<NodeSpec> returned) {
-    try {
-      simulation.calm();
-    } catch (IllegalStateException stop) {
-      assertThat(stop).hasMessageStartingWith("the log has had a new leader, and no longer has");
-      NodeSpec stopped = simulation.cluster.named(simulation.trace.lastNode().host());
-      assertThat(returned).as("the nodes that may stop").contains(stopped);
-      simulation.cluster.machine(stopped).kill();
-      simulation.cluster.start(stopped);
-      calmUnderASupervisor(simulation, returned.stream().filter(n -> !n.equals(stopped)).toList());
+  private void keepStreamsFresh(Simulation simulation) {
+    for (Watcher watcher : zoneIsDown ? simulation.watchers : List.<Watcher>of()) {
+      assertThat(simulation.feed.millisPast(watcher.progress()))
+          .as("a stream's wait while a zone is down")
+          .isLessThanOrEqualTo(Recovery.FRESH_MILLIS);
     }
+    simulation.world.after(50, () -> keepStreamsFresh(simulation));
   }
 
   private static Simulation inZones(long seed, Offering offering, int delayMillis) {

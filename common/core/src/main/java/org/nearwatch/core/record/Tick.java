@@ -6,7 +6,7 @@ import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
 /**
- * A run of the feed that was committed at once. Its records take the positions after {@link
+ * A stretch of the feed that was committed at once. Its records take the positions after {@link
  * #startPosition} up to {@code endPosition}. A plan record is a tick of its own. A heartbeat has no
  * records, and repeats the number and end of the tick before it.
  *
@@ -15,6 +15,7 @@ import org.nearwatch.core.wire.WireWriter;
  * @param data from {@code from} for {@code length} bytes: each record, after its length as a varint
  * @param checksumBefore the feed's running checksum before this tick; 0 for a feed that has none
  * @param checksumAfter the same after it, so that a reader needs no records to see that ticks chain
+ * @param run the id of the leader that gave its positions out, or 0 if none is named
  */
 public record Tick(
     long number,
@@ -25,7 +26,8 @@ public record Tick(
     int from,
     int length,
     int checksumBefore,
-    int checksumAfter) {
+    int checksumAfter,
+    long run) {
 
   /**
    * Every copy stops at the ticks whose numbers are multiples of this power of two, however far
@@ -47,7 +49,7 @@ public record Tick(
       byte[] data,
       int from,
       int length) {
-    this(number, endPosition, wallMillis, count, data, from, length, 0, 0);
+    this(number, endPosition, wallMillis, count, data, from, length, 0, 0, 0);
   }
 
   public static Tick heartbeat(long number, long position, long wallMillis) {
@@ -67,7 +69,21 @@ public record Tick(
   }
 
   private Tick withChecksums(int before, int after) {
-    return new Tick(number, endPosition, wallMillis, count, data, from, length, before, after);
+    return new Tick(number, endPosition, wallMillis, count, data, from, length, before, after, run);
+  }
+
+  public Tick ofRun(long id) {
+    return new Tick(
+        number,
+        endPosition,
+        wallMillis,
+        count,
+        data,
+        from,
+        length,
+        checksumBefore,
+        checksumAfter,
+        id);
   }
 
   /** The position just before the first record. */
@@ -124,15 +140,22 @@ public record Tick(
         0,
         out.size(),
         checksumBefore,
-        checksumAfter);
+        checksumAfter,
+        run);
   }
 
   public void write(WireWriter out) {
+    writeStored(out);
+    out.i64(run);
+  }
+
+  /** The layout in a log node's files, which has no run: the log's state has them all. */
+  public void writeStored(WireWriter out) {
     writeWithoutChecksums(out);
     out.i32(checksumBefore).i32(checksumAfter);
   }
 
-  /** The layout in a log node's files, for ticks that were made before the feed had a checksum. */
+  /** The same for ticks that were made before the feed had a checksum. */
   public void writeWithoutChecksums(WireWriter out) {
     out.varint(number).varint(endPosition).varint(wallMillis).varint(count);
     out.bytes(data, from, length);
@@ -140,10 +163,10 @@ public record Tick(
 
   /** The tick shares the reader's array. */
   public static Tick read(WireReader in) {
-    return readWithoutChecksums(in).withChecksums(in.i32(), in.i32());
+    return readWithoutChecksums(in).withChecksums(in.i32(), in.i32()).ofRun(in.i64());
   }
 
-  /** Reads a tick of either layout, which must be all that the reader has left. */
+  /** Reads a tick of either stored layout, which must be all that the reader has left. */
   public static Tick readStored(WireReader in) {
     Tick tick = readWithoutChecksums(in);
     return in.hasMore() ? tick.withChecksums(in.i32(), in.i32()) : tick;

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.feed.History;
+import org.nearwatch.feed.Runs;
 
 /**
  * Where each stretch of the feed ends from which a folder has bodies: a copy's steps, a fetched
@@ -17,6 +18,9 @@ public final class Tips {
 
     /** The last run that the stretch is known to have been in. */
     private long run;
+
+    /** The run that its last tick named, which the folder may not have heard of yet. */
+    private long named = Runs.UNNAMED;
 
     private int refusals;
 
@@ -46,6 +50,16 @@ public final class Tips {
     public void confirm(long itsRun) {
       run = itsRun;
     }
+
+    /**
+     * Whether it is known to lie in the run that these have at its position. Two feeds that have a
+     * position in the same run are the same up to it, so a tick's word settles that.
+     */
+    public boolean settle(Runs runs) {
+      long theirs = runs.at(point.position());
+      run = named == theirs && named != Runs.UNNAMED ? named : run;
+      return run == theirs;
+    }
   }
 
   private final Map<FeedMark.Point, Tip> tips = new LinkedHashMap<>();
@@ -61,15 +75,19 @@ public final class Tips {
     }
   }
 
-  /** The feed went on from one point to another. Stretches that meet are one from there. */
-  public void step(FeedMark.Point from, FeedMark.Point to) {
-    Tip tip = tips.remove(from);
-    if (!tips.containsKey(to)) {
-      tip = tip == null ? new Tip(from, provenance.runs().at(from.position())) : tip;
-      tip.point = to;
-      tip.refusals = 0;
-      put(tip);
-    }
+  /**
+   * The feed went on from one point to another, by a tick of this run. Stretches that meet are one
+   * from there.
+   */
+  public void step(FeedMark.Point from, FeedMark.Point to, long run) {
+    Tip moved = tips.remove(from);
+    Tip tip = tips.getOrDefault(to, moved);
+    tip = tip == null ? new Tip(from, provenance.runs().at(from.position())) : tip;
+    tip.point = to;
+    tip.named = run;
+    tip.refusals = 0;
+    tip.settle(provenance.runs());
+    put(tip);
   }
 
   private void put(Tip tip) {
@@ -83,10 +101,7 @@ public final class Tips {
 
   /** One that lies in another of this log's runs than it was last known in, if there is any. */
   public @Nullable Tip inDoubt(History log) {
-    return tips.values().stream()
-        .filter(tip -> log.runs().at(tip.point.position()) != tip.run)
-        .findFirst()
-        .orElse(null);
+    return tips.values().stream().filter(tip -> !tip.settle(log.runs())).findFirst().orElse(null);
   }
 
   public void forgetThrough(long position) {

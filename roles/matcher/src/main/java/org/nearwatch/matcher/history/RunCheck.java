@@ -11,9 +11,9 @@ import org.nearwatch.matcher.disk.Storage;
 import org.nearwatch.matcher.disk.Tips;
 
 /**
- * Keeps a running matcher's folder to the log's runs. A tick does not name its run, so one from
- * after a run's start may be that run's, or lost. The folder takes a history only once the log has
- * shown the checksum of each of its {@link Tips} that has crossed into another run.
+ * Keeps a running matcher's folder to the log's runs. The folder takes a history only once each of
+ * its {@link Tips} is known to be part of it: by the run that its last tick named, or else by the
+ * log's checksum there.
  */
 public final class RunCheck {
   /** In histories, of which about three come in a second. */
@@ -84,6 +84,11 @@ public final class RunCheck {
     /** A router may keep ticks that the log has trimmed, so a tip is given time to move on. */
     @Override
     public void onGone(long oldestPosition) {
+      if (log.end() < position) {
+        // That history waited in a socket, and may lack the tip's run. The next will do.
+        asking = false;
+        return;
+      }
       boolean outruns = oldestPosition > 0 && tip.outruns(latest);
       if (position > provenance.sharedWith(latest) || (outruns && tip.refuse() == PATIENCE)) {
         throw stop("the log has had a new leader, and no longer has the feed");

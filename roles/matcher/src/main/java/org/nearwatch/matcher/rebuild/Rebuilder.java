@@ -245,7 +245,8 @@ public final class Rebuilder {
           .tips()
           .step(
               new FeedMark.Point(tick.startPosition(), tick.checksumBefore()),
-              new FeedMark.Point(tick.endPosition(), tick.checksumAfter()));
+              new FeedMark.Point(tick.endPosition(), tick.checksumAfter()),
+              tick.run());
       // A leap may have lost the plan that this node knows, or what the store had seen.
       Losses.Gap gap = new Losses.Gap(position, tick.startPosition() + 1);
       position = tick.endPosition();
