@@ -58,6 +58,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
    */
   private static final long DROPPED_BYTES = 4L * Limits.BODY_BYTES;
 
+  /** For a request that is on its way when its connection retires. Several distant round trips. */
+  static final int GRACE_SECONDS = 1;
+
   final Outlet outlet;
 
   private final Channel channel;
@@ -73,6 +76,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private boolean keepAlive;
   private boolean awaitsContinue;
   private boolean retiring;
+  private boolean stopping;
   private long droppedBytes;
   private long idleSinceNanos;
   private int ageSeconds;
@@ -145,26 +149,40 @@ final class Connection extends ChannelInboundHandlerAdapter {
     channel.close();
   }
 
-  /** Closes as soon as no answer is owed. */
+  /**
+   * Makes the next answer the last. A client cannot tell a close from a lost answer, so an idle
+   * connection stays a moment longer. A stream stays open.
+   */
   void retire() {
-    retiring = true;
-    if (stream != null) {
-      outlet.endEventsNow();
-    } else if (exchange == null) {
-      channel.close();
+    if (!retiring) {
+      retiring = true;
+      closeSoonIfIdle();
     }
   }
 
-  /** The same, but leaves a stream open. */
-  void retireUnlessStream() {
-    if (stream == null) {
-      retire();
+  /** The same, but it ends a stream. */
+  void stop() {
+    stopping = true;
+    retire();
+    reviewStream();
+  }
+
+  private void closeSoonIfIdle() {
+    Runnable close =
+        () -> {
+          if (exchange == null && stream == null) {
+            channel.close();
+          }
+        };
+    if (exchange == null && stream == null) {
+      channel.eventLoop().schedule(close, GRACE_SECONDS, SECONDS);
     }
   }
 
-  /** Closes a stream whose token has expired, or has been removed. */
-  void checkToken() {
-    if (stream != null && !shared.tokens().stillHas(stream.caller(), stream.right())) {
+  /** Ends a stream if the gateway stops, or if its token has expired or has been removed. */
+  void reviewStream() {
+    if (stream != null
+        && (stopping || !shared.tokens().stillHas(stream.caller(), stream.right()))) {
       outlet.endEventsNow();
     }
   }
@@ -214,9 +232,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     channel.config().setAutoRead(true);
     long secondsLeft = shared.tokens().secondsLeft(events.caller());
     if (events.caller().expiresAtSeconds() < Long.MAX_VALUE) {
-      expiry = channel.eventLoop().schedule(this::checkToken, secondsLeft, SECONDS);
+      expiry = channel.eventLoop().schedule(this::reviewStream, secondsLeft, SECONDS);
     }
-    checkToken();
+    reviewStream();
   }
 
   private void take(HttpObject message) {
@@ -279,7 +297,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (!requestRead || !answerSent) {
       return;
     }
-    if (!keepAlive || retiring || !channel.isActive()) {
+    if (!keepAlive || !channel.isActive()) {
       channel.close();
       return;
     }
@@ -290,6 +308,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     ageSeconds = 0;
     ChannelHandlerContext decoder = channel.pipeline().context(RequestDecoder.class);
     ((RequestDecoder) decoder.handler()).resume(decoder);
+    if (retiring) {
+      closeSoonIfIdle();
+    }
   }
 
   private void sweep() {
@@ -297,7 +318,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     quietSeconds += SWEEP_SECONDS;
     if (stream != null) {
       stream.sweep().run();
-      checkToken();
+      reviewStream();
     } else if (ageSeconds >= PATIENCE_SECONDS || !admitted) {
       channel.close();
     } else if (exchange != null && !requestRead && quietSeconds > STALLED_BODY_SECONDS) {

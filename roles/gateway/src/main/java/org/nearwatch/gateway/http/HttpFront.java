@@ -51,7 +51,7 @@ public final class HttpFront implements AutoCloseable {
   private static final int READS_A_TURN = 2;
 
   /** Time to answer the writes under way, which the log settles or gives up within 4 s. */
-  private static final int CLOSING_SECONDS = 5;
+  private static final int CLOSING_SECONDS = Connection.GRACE_SECONDS + 5;
 
   /** Often enough to meet any delay that a client would notice. */
   private static final int PROBE_MILLIS = 100;
@@ -89,6 +89,7 @@ public final class HttpFront implements AutoCloseable {
 
   private final EventLoopGroup loops;
   private final Channel listener;
+  private volatile boolean stopping;
 
   /**
    * Listens on the node's interface and HTTP port. Except in the demo it first warms up, since it
@@ -192,7 +193,11 @@ public final class HttpFront implements AutoCloseable {
   @Override
   public void close() {
     listener.close().awaitUninterruptibly();
-    onEachConnection(Connection::retire);
+    stopping = true;
+    onEachConnection(Connection::stop);
+    // A loop may have yet to take up what was accepted last.
+    loops.forEach(
+        loop -> loop.submit(() -> {}).awaitUninterruptibly(Connection.GRACE_SECONDS, SECONDS));
     connections.newCloseFuture().awaitUninterruptibly(CLOSING_SECONDS, SECONDS);
     loops.shutdownGracefully(50, 1000, MILLISECONDS).awaitUninterruptibly();
     acceptor.shutdownGracefully(0, 1, SECONDS);
@@ -275,8 +280,12 @@ public final class HttpFront implements AutoCloseable {
       channel.pipeline().addLast(handler);
     }
     channel.pipeline().addLast(new RequestDecoder(headBytes), new HttpResponseEncoder());
-    channel.pipeline().addLast(new Connection(channel, shared, dispatcher::dispatch));
+    var connection = new Connection(channel, shared, dispatcher::dispatch);
+    channel.pipeline().addLast(connection);
     connections.add(channel);
+    if (stopping) {
+      connection.stop();
+    }
   }
 
   private void queueHandshake(Runnable step) {
@@ -304,14 +313,14 @@ public final class HttpFront implements AutoCloseable {
 
   private void reloadTokens() {
     if (shared.tokens().reload()) {
-      onEachConnection(Connection::checkToken);
+      onEachConnection(Connection::reviewStream);
     }
   }
 
   private void report(NodeStatus.Builder status) {
     if (shared.node().lateWrites().refusal(0) != null) {
       // Or the next write on each would be refused, however much later it came.
-      onEachConnection(Connection::retireUnlessStream);
+      onEachConnection(Connection::retire);
     }
     shared.metrics().report(status);
     status.figure("http_connections", shared.connections().used());

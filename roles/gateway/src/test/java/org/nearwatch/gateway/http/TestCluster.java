@@ -239,6 +239,20 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
+  /** Keeps every event loop from its sockets until {@code over} completes. */
+  void holdEventLoops(CompletableFuture<?> over) {
+    CompletableFuture.runAsync(() -> waitsForEventLoops = false, tasks::add).join();
+    for (Executor loop : eventLoops) {
+      var held = new CompletableFuture<Void>();
+      loop.execute(
+          () -> {
+            held.complete(null);
+            over.join();
+          });
+      held.join();
+    }
+  }
+
   private void drive() {
     try {
       while (serving) {

@@ -2,6 +2,7 @@ package org.nearwatch.faults.record;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -73,7 +74,18 @@ public final class RandomGateways implements AutoCloseable {
 
   public HttpResponse<String> call(String method, String path, String body)
       throws IOException, InterruptedException {
-    return send(pick(), method, path, body, Map.of(), HttpResponse.BodyHandlers.ofString());
+    URI gateway = pick();
+    try {
+      return send(gateway, method, path, body, Map.of(), HttpResponse.BodyHandlers.ofString());
+    } catch (IOException e) {
+      // It was left out before this thread got as far as connecting, so nothing has been sent.
+      if (!urls.contains(gateway)
+          && e.getCause() instanceof ExecutionException failure
+          && failure.getCause() instanceof ConnectException) {
+        return call(method, path, body);
+      }
+      throw e;
+    }
   }
 
   /** For an answer that does not end. Close its body. */
