@@ -56,6 +56,7 @@ final class Candidates {
   void run() {
     int count = q.candidates.take(q.visit, q.cell);
     findRecords(count);
+    warm(q.record, count);
     if (removing) {
       removeAll(count);
     } else {
@@ -64,14 +65,22 @@ final class Candidates {
     refit(tighten(count));
   }
 
-  private void offerAll(int count) {
-    records.warm(q.record, count, Subscriptions.PLACING_BYTES);
+  /** Fetches what the first test of some records reads. */
+  void warm(int[] some, int count) {
+    if (removing) {
+      records.warm(some, count, Subscriptions.MARKED_BYTES);
+      return;
+    }
+    records.warm(some, count, Subscriptions.PLACING_BYTES);
     if (hasSpares || hasFiltered) {
-      warmSpares(q.record, count);
+      warmSpares(some, count);
     }
     if (hasSpares && hasFiltered) {
-      warmFilters(count);
+      warmFilters(some, count);
     }
+  }
+
+  private void offerAll(int count) {
     for (int i = 0; i < count; i++) {
       int probe = q.visitor[q.visit[i]];
       int record = q.record[i];
@@ -88,18 +97,20 @@ final class Candidates {
     records.warm(q.part, count, Spares.USUAL_BYTES);
   }
 
-  private void warmFilters(int count) {
+  private void warmFilters(int[] some, int count) {
+    int filtered = 0;
     for (int i = 0; i < count; i++) {
-      int end = Subscriptions.sparesEnd(records.page(q.record[i]), Arena.at(q.record[i]));
-      q.part[i] = Arena.address(q.record[i], end);
+      byte[] page = records.page(some[i]);
+      int at = Arena.at(some[i]);
+      q.part[filtered] = Arena.address(some[i], Subscriptions.sparesEnd(page, at));
+      filtered += Subscriptions.has(page, at, Subscriptions.FILTERED) ? 1 : 0;
     }
-    records.warm(q.part, count, Filters.USUAL_BYTES);
+    records.warm(q.part, filtered, Filters.USUAL_BYTES);
   }
 
   /** Few candidates hold the post, so only those whose marks allow it are read in full. */
   private void removeAll(int count) {
     judge.candidates += count;
-    records.warm(q.record, count, Subscriptions.MARKED_BYTES);
     double[] vectors = batch.vectors();
     int holders = 0;
     for (int i = 0; i < count; i++) {

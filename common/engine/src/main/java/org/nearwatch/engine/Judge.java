@@ -1,6 +1,5 @@
 package org.nearwatch.engine;
 
-import it.unimi.dsi.fastutil.longs.LongSet;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.Fill;
@@ -100,14 +99,6 @@ final class Judge {
         && reaches.insert(
             page, at, key, post.position(), post.shard(), reaches.tickEnd | Spares.WAITED)) {
       insertions++;
-    }
-  }
-
-  /** Takes whichever of some removed posts the list has out of it. */
-  void removeAll(byte[] page, int at, LongSet posts) {
-    candidates++;
-    if (Subscriptions.has(page, at, Subscriptions.SPARED)) {
-      reaches.removeAll(page, at, posts);
     }
   }
 

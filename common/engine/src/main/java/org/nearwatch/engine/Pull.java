@@ -2,13 +2,9 @@ package org.nearwatch.engine;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.ArrayList;
 import java.util.List;
 import org.nearwatch.core.record.RecordBatch;
-import org.nearwatch.core.record.Removal;
 
 /**
  * Lets a crowd fetch its posts, instead of having each post visit the crowd.
@@ -16,8 +12,8 @@ import org.nearwatch.core.record.Removal;
  * <p>{@link Push} sets aside the probes that touch much of a list. Where a word has enough of them,
  * its list is walked once, and each subscription takes what it needs from the word's {@link
  * Nearest} posts: about k offers, most of which stay, and one cache miss for all of them. The other
- * probes go back to be pushed. For removes, each subscription looks its own few posts up among
- * them. An instance lasts for one push.
+ * probes go back to be pushed. Removes are taken from {@link RemovedPosts}. An instance lasts for
+ * one push.
  */
 final class Pull {
   /** A word of a post, set aside, which touches so many leaves. */
@@ -79,7 +75,7 @@ final class Pull {
     Directories directories = index.directories;
     Leaves leaves = index.leaves;
     Nearest nearest = new Nearest(batch, ofWord, index.scan, candidates);
-    LongSet removed = removing ? removedBy(ofWord) : LongSets.emptySet();
+    RemovedPosts removed = removing ? new RemovedPosts(batch, ofWord, judge) : null;
     int[] cells = new int[Leaves.MOST];
     int[] records = new int[Leaves.MOST];
     for (int place = 0; place < directories.count(directory); place++) {
@@ -94,12 +90,12 @@ final class Pull {
           records[count++] = leaves.record(leaf, i);
         }
       }
-      arena.warm(records, count, Subscriptions.PLACING_BYTES);
+      candidates.warm(records, count);
       for (int i = 0; i < count; i++) {
         byte[] page = arena.page(records[i]);
         int at = Arena.at(records[i]);
-        if (removing) {
-          judge.removeAll(page, at, removed);
+        if (removed != null) {
+          removed.takeFrom(page, at);
         } else {
           nearest.offerTo(page, records[i]);
         }
@@ -110,12 +106,5 @@ final class Pull {
       }
       directories.refit(directory, directories.link(directory, place));
     }
-  }
-
-  private LongSet removedBy(List<Probe> removes) {
-    LongSet posts = new LongOpenHashSet(removes.size());
-    removes.forEach(
-        each -> posts.add(Removal.post(batch.array(each.post), batch.offset(each.post))));
-    return posts;
   }
 }
