@@ -65,6 +65,9 @@ public final class BodyStore {
   private final DiskWork writes;
   private BodyBuffer open = new BodyBuffer();
 
+  /** Posts of all ages. Among the others they would make each file span every position. */
+  private BodyBuffer stocked = new BodyBuffer();
+
   /** Sealed and not yet on disk, oldest first. The caller bounds it by {@link #unwrittenBytes}. */
   private final ArrayDeque<BodyBuffer> unwritten = new ArrayDeque<>();
 
@@ -138,10 +141,23 @@ public final class BodyStore {
 
   /** Stores a copy of a record. It can be read at once. */
   public void put(long position, byte[] data, int from, int length) {
-    if (position <= sealedThrough && spared.spans(position) && isSealed(position)) {
-      return;
+    if (!staysSealed(position)) {
+      add(position, data, from, length);
     }
-    add(position, data, from, length);
+  }
+
+  /** The same for a post that no checkpoint will name. {@link #whenSynced} does not cover it. */
+  public void stock(long position, byte[] record) {
+    if (shedding) {
+      add(position, record, 0, record.length);
+    } else if (!staysSealed(position)) {
+      gather(stocked, position, record, 0, record.length);
+      stocked = fillsAFile(stocked) ? seal(stocked) : stocked;
+    }
+  }
+
+  private boolean staysSealed(long position) {
+    return position <= sealedThrough && spared.spans(position) && isSealed(position);
   }
 
   /** Stores a record if it is {@link #missing}, whatever the files claim, and says if it was. */
@@ -179,12 +195,14 @@ public final class BodyStore {
       }
       return;
     }
-    storedBytes -= open.bytes();
-    open.put(position, data, from, length);
-    storedBytes += open.bytes();
-    if (fillsAFile(open)) {
-      seal();
-    }
+    gather(open, position, data, from, length);
+    open = fillsAFile(open) ? seal(open) : open;
+  }
+
+  private void gather(BodyBuffer buffer, long position, byte[] data, int from, int length) {
+    storedBytes -= buffer.bytes();
+    buffer.put(position, data, from, length);
+    storedBytes += buffer.bytes();
   }
 
   public boolean fillsAFile(BodyBuffer buffer) {
@@ -225,7 +243,7 @@ public final class BodyStore {
 
   /** Whether a record is stored just now. It does not look at the disk. */
   public boolean has(long position) {
-    return open.has(position) || isSealed(position);
+    return open.has(position) || stocked.has(position) || isSealed(position);
   }
 
   /** Tells, on any one thread, which records the present files have. */
@@ -246,6 +264,7 @@ public final class BodyStore {
   /** The record at a position if it is in memory, and otherwise null. */
   public byte @Nullable [] peek(long position) {
     byte[] record = open.read(position);
+    record = record != null ? record : stocked.read(position);
     for (int i = buffers.size() - 1; record == null && i >= 0; i--) {
       record = buffers.get(i).read(position);
     }
@@ -292,17 +311,24 @@ public final class BodyStore {
 
   /** Makes all that was put so far visible to {@link #readInBulk}, and starts to write it. */
   public void seal() {
-    if (!open.isEmpty() && !shedding) {
-      sealedThrough = Math.max(sealedThrough, open.lastPosition());
-      unwritten.add(open);
-      buffers.add(open);
-      unwrittenBytes += open.bytes();
-      // The next is mostly of a like size, and growing would copy it several times.
-      open = new BodyBuffer(open.bytes() + open.bytes() / 8);
-      if (unwritten.size() == 1) {
-        writeNext();
-      }
+    open = seal(open);
+    stocked = seal(stocked);
+  }
+
+  /** Returns the buffer to go on with. */
+  private BodyBuffer seal(BodyBuffer full) {
+    if (full.isEmpty() || shedding) {
+      return full;
     }
+    sealedThrough = Math.max(sealedThrough, full.lastPosition());
+    unwritten.add(full);
+    buffers.add(full);
+    unwrittenBytes += full.bytes();
+    if (unwritten.size() == 1) {
+      writeNext();
+    }
+    // The next is mostly of a like size, and growing would copy it several times.
+    return new BodyBuffer(full.bytes() + full.bytes() / 8);
   }
 
   /**
@@ -319,7 +345,7 @@ public final class BodyStore {
 
   /** Calls back, perhaps at once, when all that was put so far is durable. Outwaits a full disk. */
   public void whenSynced(Runnable synced, Runnable dropped) {
-    seal();
+    open = seal(open);
     if (unwritten.isEmpty()) {
       synced.run();
     } else {
@@ -333,6 +359,7 @@ public final class BodyStore {
     shedThrough = Math.max(shedThrough, Math.max(sealedThrough, open.lastPosition()));
     unwritten.clear();
     unwrittenBytes = 0;
+    stocked = new BodyBuffer();
     retireOpen();
     failing = false;
     List<Waiter> waiting = List.copyOf(waiters);
@@ -492,7 +519,7 @@ public final class BodyStore {
 
   /** That, and what has not been sealed yet. */
   public long pendingBytes() {
-    return shedding ? 0 : unwrittenBytes + open.bytes();
+    return shedding ? 0 : unwrittenBytes + open.bytes() + stocked.bytes();
   }
 
   long refusals() {

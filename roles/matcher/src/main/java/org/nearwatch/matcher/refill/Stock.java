@@ -226,11 +226,7 @@ public final class Stock {
         queue.clear();
       }
       stocked += answer.size();
-      answer.forEach(
-          (post, whole) -> {
-            byte[] record = Borrower.asKept(whole);
-            bodies.put(post, record, 0, record.length);
-          });
+      answer.forEach((post, whole) -> bodies.stock(post, Borrower.asKept(whole)));
       if (isDown) {
         isDown = false;
         shelves.values().forEach(shelf -> shelf.surveyedAt = -1);

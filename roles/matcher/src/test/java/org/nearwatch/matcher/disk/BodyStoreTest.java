@@ -43,6 +43,24 @@ class BodyStoreTest {
     assertThat(inMemory() * POST.length).isLessThan(5L * FILE_BYTES / 2);
   }
 
+  /** A look-up tries every file that spans its position. */
+  @Test
+  void stockedPostsLeaveTheOtherFilesNarrow() {
+    position = 1000;
+    for (long old = 1; old <= 10; old++) {
+      bodies.stock(old, POST);
+      put(5);
+      bodies.whenSynced(() -> {}, () -> {});
+    }
+    assertThat(bodies.peek(1)).isEqualTo(POST);
+    assertThat(bodies.has(1)).isTrue();
+    bodies.seal();
+    world.runFor(1000);
+
+    assertThat(bodies.segments()).filteredOn(file -> file.overlaps(10, 1000)).hasSize(1);
+    assertThat(LongStream.rangeClosed(1, 10).filter(bodies.inFiles())).hasSize(10);
+  }
+
   @Test
   @KnownBug(
       value = "six times the largest file is kept free, so a small disk can have nothing spare",
