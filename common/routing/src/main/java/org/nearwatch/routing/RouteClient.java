@@ -243,7 +243,10 @@ public final class RouteClient {
       // The feed rests, so no step will come to say that a replay is over.
       lagMillis = 0;
     }
-    work();
+    // Two steps in a row would keep the links waiting for twice as long.
+    if (!awake) {
+      work();
+    }
   }
 
   private void wake() {

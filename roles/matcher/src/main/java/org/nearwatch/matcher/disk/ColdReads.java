@@ -3,6 +3,7 @@ package org.nearwatch.matcher.disk;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -11,16 +12,25 @@ import org.nearwatch.replica.DiskWork;
 
 /**
  * Reads bodies from files for those who wait, off the loop. Fetches take turns, a slice each, and
- * several slices are read at once, so a slow read or a long fetch delays little but itself. A fetch
- * that is not patient does not wait for a disk that hangs: a read that is overdue counts as one
- * that found nothing.
+ * several trips to the disk are under way at once, so a slow read or a long fetch delays little but
+ * itself. A fetch that is not patient does not wait for a disk that hangs: a read that is overdue
+ * counts as one that found nothing.
+ *
+ * <p>Only the loop begins a trip, and a busy loop seldom gets to that. So the more fetches wait,
+ * the more slices a trip takes.
  */
 final class ColdReads {
   /** Worth a hand-over between threads when cached, and some 10 ms at the disk when not. */
   private static final int SLICE = 16;
 
   /** Enough to keep a networked disk busy. It leaves some of the loop's disk threads to others. */
-  private static final int SLICES_AT_ONCE = 12;
+  private static final int TRIPS_AT_ONCE = 12;
+
+  /** A trip takes one in so many of the waiting fetches, so that all trips leave next to none. */
+  private static final int TRIP_PART = 4;
+
+  /** After this long a trip begins no more slices, and leaves them to the next. */
+  private static final long TRIP_NANOS = 10_000_000;
 
   /** Watchers of one place ask for the same bodies, mostly within a second of each other. */
   private static final int CACHE_BYTES = 2 << 20;
@@ -55,20 +65,23 @@ final class ColdReads {
     }
   }
 
+  /** Some of a fetch's positions, by their rising indexes. */
+  private record Slice(Fetch fetch, int[] indexes) {}
+
   private final Loop loop;
   private final BodyStore store;
   private final ArrayDeque<Fetch> turns = new ArrayDeque<>();
 
-  /** Patient fetches, while all slices hang. */
+  /** Patient fetches, while all trips hang. */
   private final List<Fetch> parked = new ArrayList<>();
 
   private BodyBuffer cache = new BodyBuffer();
   private BodyBuffer olderCache = new BodyBuffer();
-  private final DiskWork slices;
+  private final DiskWork trips;
   private final DiskWork runs;
   private int reading;
 
-  /** Those of the slices at the disk that have taken too long. */
+  /** Those of the trips to the disk that have taken too long. */
   private int overdue;
 
   private long reads;
@@ -76,13 +89,13 @@ final class ColdReads {
   ColdReads(Loop loop, BodyStore store) {
     this.loop = loop;
     this.store = store;
-    slices = new DiskWork(loop);
+    trips = new DiskWork(loop);
     runs = new DiskWork(loop);
   }
 
   /** How long the slowest read that is under way has taken. */
   long longestMillis() {
-    return slices.longestMillis();
+    return trips.longestMillis();
   }
 
   /** See {@link BodyStore#readInBulk}. */
@@ -140,28 +153,37 @@ final class ColdReads {
   }
 
   private void takeTurns() {
-    while ((reading < SLICES_AT_ONCE || overdue == SLICES_AT_ONCE) && !turns.isEmpty()) {
-      Fetch fetch = turns.removeFirst();
-      if (fetch.patient && overdue == SLICES_AT_ONCE) {
-        parked.add(fetch);
-        continue;
+    while ((reading < TRIPS_AT_ONCE || overdue == TRIPS_AT_ONCE) && !turns.isEmpty()) {
+      List<Slice> trip = new ArrayList<>();
+      for (int left = Math.ceilDiv(turns.size(), TRIP_PART); left > 0; left--) {
+        takeTurn(turns.removeFirst(), trip);
       }
-      int[] slice = new int[SLICE];
-      int count = 0;
-      for (; count < SLICE && fetch.next < fetch.positions.length; fetch.next++) {
-        if (!isInMemory(fetch, fetch.next)) {
-          slice[count++] = fetch.next;
-        }
+      if (!trip.isEmpty()) {
+        read(trip);
       }
-      if (fetch.next < fetch.positions.length) {
-        turns.add(fetch);
+    }
+  }
+
+  private void takeTurn(Fetch fetch, List<Slice> trip) {
+    if (fetch.patient && overdue == TRIPS_AT_ONCE) {
+      parked.add(fetch);
+      return;
+    }
+    int[] indexes = new int[SLICE];
+    int count = 0;
+    for (; count < SLICE && fetch.next < fetch.positions.length; fetch.next++) {
+      if (!isInMemory(fetch, fetch.next)) {
+        indexes[count++] = fetch.next;
       }
-      fetch.reading++;
-      if (count == 0 || overdue == SLICES_AT_ONCE) {
-        loop.execute(() -> onSlice(fetch));
-      } else {
-        read(fetch, slice, count);
-      }
+    }
+    if (fetch.next < fetch.positions.length) {
+      turns.add(fetch);
+    }
+    fetch.reading++;
+    if (count == 0 || overdue == TRIPS_AT_ONCE) {
+      loop.execute(() -> onSlice(fetch));
+    } else {
+      trip.add(new Slice(fetch, Arrays.copyOf(indexes, count)));
     }
   }
 
@@ -172,10 +194,9 @@ final class ColdReads {
     return fetch.records[i] != null;
   }
 
-  private void read(Fetch fetch, int[] slice, int count) {
+  private void read(List<Slice> trip) {
     List<BodySegment> files = store.segments();
     reading++;
-    reads += count;
     boolean[] late = {false};
     Loop.Timer patience =
         loop.schedule(
@@ -184,20 +205,11 @@ final class ColdReads {
               late[0] = true;
               overdue++;
               takeTurns();
-              if (!fetch.patient) {
-                onSlice(fetch);
-              }
+              trip.stream().map(Slice::fetch).filter(each -> !each.patient).forEach(this::onSlice);
             });
-    Runnable end = slices.begin();
+    Runnable end = trips.begin();
     loop.offload(
-        () -> {
-          List<BodySegment> byUse = new ArrayList<>(files);
-          byte[] @Nullable [] found = new byte[count][];
-          for (int i = 0; i < count; i++) {
-            found[i] = BodyStore.search(byUse, fetch.positions[slice[i]]);
-          }
-          return found;
-        },
+        () -> search(new ArrayList<>(files), trip),
         found -> {
           end.run();
           patience.cancel();
@@ -205,21 +217,62 @@ final class ColdReads {
           overdue -= late[0] ? 1 : 0;
           turns.addAll(parked);
           parked.clear();
-          boolean awaited = fetch.patient || !late[0];
-          for (int i = 0; i < count; i++) {
-            remember(fetch.positions[slice[i]], found[i]);
-            if (awaited) {
-              fetch.records[slice[i]] = found[i];
-            }
-          }
-          takeTurns();
-          if (awaited) {
-            onSlice(fetch);
-          }
+          onTrip(trip, found, late[0]);
         },
         e -> {
           throw new UncheckedIOException(e);
         });
+  }
+
+  /** Off the loop: the records of a trip's first slices, of which there is at least one. */
+  private List<byte[] @Nullable []> search(List<BodySource> byUse, List<Slice> trip) {
+    List<byte[] @Nullable []> found = new ArrayList<>();
+    long deadline = loop.nowNanos() + TRIP_NANOS;
+    do {
+      Slice slice = trip.get(found.size());
+      byte[] @Nullable [] records = new byte[slice.indexes.length][];
+      for (int i = 0; i < records.length; i++) {
+        records[i] = BodyStore.search(byUse, slice.fetch.positions[slice.indexes[i]]);
+      }
+      found.add(records);
+    } while (found.size() < trip.size() && loop.nowNanos() < deadline);
+    return found;
+  }
+
+  private void onTrip(List<Slice> trip, List<byte[] @Nullable []> found, boolean late) {
+    List<Fetch> awaiting = new ArrayList<>();
+    for (int i = trip.size() - 1; i >= 0; i--) {
+      Slice slice = trip.get(i);
+      boolean awaited = slice.fetch.patient || !late;
+      if (i < found.size()) {
+        take(slice, found.get(i), awaited);
+      } else if (awaited) {
+        putBack(slice);
+      }
+      if (awaited) {
+        awaiting.add(slice.fetch);
+      }
+    }
+    takeTurns();
+    awaiting.reversed().forEach(this::onSlice);
+  }
+
+  private void take(Slice slice, byte[] @Nullable [] records, boolean awaited) {
+    reads += records.length;
+    for (int i = 0; i < records.length; i++) {
+      remember(slice.fetch.positions[slice.indexes[i]], records[i]);
+      if (awaited && records[i] != null) {
+        slice.fetch.records[slice.indexes[i]] = records[i];
+      }
+    }
+  }
+
+  private void putBack(Slice unread) {
+    Fetch fetch = unread.fetch;
+    if (fetch.next == fetch.positions.length) {
+      turns.addFirst(fetch);
+    }
+    fetch.next = Math.min(fetch.next, unread.indexes[0]);
   }
 
   void remember(long position, byte @Nullable [] record) {

@@ -1,5 +1,6 @@
 package org.nearwatch.matcher.refill;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -10,7 +11,6 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Trouble;
@@ -76,55 +76,79 @@ public final class Borrower implements Bodies {
 
   @Override
   public void fetch(int group, long[] positions, int[] shards, Consumer<byte[] @Nullable []> done) {
-    byte[] @Nullable [] records = new byte[positions.length][];
-    int[] kept =
-        IntStream.range(0, positions.length)
-            .filter(i -> shards[i] == RankedMatch.NO_SHARD)
-            .toArray();
-    int[] open = {1 + positions.length - kept.length};
-    Runnable endPart =
-        () -> {
-          if (--open[0] == 0) {
-            done.accept(records);
-          }
-        };
+    Order order = new Order(positions, shards, done);
+    IntArrayList kept = new IntArrayList();
+    IntArrayList stocked = new IntArrayList();
     for (int i = 0; i < positions.length; i++) {
-      int index = i;
-      if (shards[i] != RankedMatch.NO_SHARD) {
-        find(
-            positions[i],
-            shards[i],
-            record -> {
-              records[index] = record;
-              endPart.run();
-            });
+      if (shards[i] == RankedMatch.NO_SHARD) {
+        kept.add(i);
+      } else if (stored.has(positions[i])) {
+        stocked.add(i);
+      } else {
+        order.askStore(i);
       }
     }
-    own.fetch(
-        group,
-        Arrays.stream(kept).mapToLong(i -> positions[i]).toArray(),
-        found -> {
-          for (int i = 0; i < kept.length; i++) {
-            records[kept[i]] = found[i];
-          }
-          endPart.run();
-        });
+    if (!stocked.isEmpty()) {
+      stored.fetchPromptly(order.positionsOf(stocked), found -> order.take(stocked, found));
+    }
+    if (!kept.isEmpty() || positions.length == 0) {
+      own.fetch(group, order.positionsOf(kept), found -> order.take(kept, found));
+    }
   }
 
-  private void find(long post, int shard, Consumer<byte @Nullable []> done) {
-    if (!stored.has(post)) {
-      borrow(post, shard, done);
-      return;
+  /** One caller's records, as they come in. */
+  private final class Order {
+    private final long[] positions;
+    private final int[] shards;
+    private final Consumer<byte[] @Nullable []> done;
+    private final byte[] @Nullable [] records;
+    private int open;
+
+    Order(long[] positions, int[] shards, Consumer<byte[] @Nullable []> done) {
+      this.positions = positions;
+      this.shards = shards;
+      this.done = done;
+      records = new byte[positions.length][];
+      open = positions.length;
     }
-    stored.fetchPromptly(
-        new long[] {post},
-        found -> {
-          if (found[0] == null) {
-            borrow(post, shard, done);
-          } else {
-            done.accept(found[0]);
-          }
-        });
+
+    long[] positionsOf(IntArrayList indexes) {
+      long[] some = new long[indexes.size()];
+      Arrays.setAll(some, i -> positions[indexes.getInt(i)]);
+      return some;
+    }
+
+    /** Takes what the matcher has of some records, and borrows the others that have shards. */
+    void take(IntArrayList indexes, byte[] @Nullable [] found) {
+      int settled = 0;
+      for (int i = 0; i < found.length; i++) {
+        int index = indexes.getInt(i);
+        records[index] = found[i];
+        if (found[i] != null || shards[index] == RankedMatch.NO_SHARD) {
+          settled++;
+        } else {
+          askStore(index);
+        }
+      }
+      settle(settled);
+    }
+
+    void askStore(int index) {
+      borrow(
+          positions[index],
+          shards[index],
+          record -> {
+            records[index] = record;
+            settle(1);
+          });
+    }
+
+    private void settle(int count) {
+      open -= count;
+      if (open == 0) {
+        done.accept(records);
+      }
+    }
   }
 
   private void borrow(long post, int shard, Consumer<byte @Nullable []> done) {
