@@ -24,6 +24,7 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -183,6 +184,8 @@ public final class FolderDisk implements Disk, Closeable {
       if (offset + length > whole.byteSize()) {
         throw new EOFException("a read runs past the end of the file");
       }
+      // Else a skipped copy could leave the right bytes there, and its error be thrown elsewhere.
+      Arrays.fill(into, 0, length, (byte) 0);
       try {
         MemorySegment.copy(whole, ValueLayout.JAVA_BYTE, offset, into, 0, length);
         if (isSound.getAsBoolean()) {

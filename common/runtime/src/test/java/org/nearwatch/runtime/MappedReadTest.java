@@ -38,7 +38,6 @@ class MappedReadTest {
   }
 
   private boolean reads(DiskFile file, long offset) throws IOException {
-    read[0] = 0;
     return file.readChecked(offset, read, read.length, () -> read[0] == 7);
   }
 }
