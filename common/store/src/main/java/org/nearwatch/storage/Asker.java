@@ -259,6 +259,11 @@ final class Asker {
     }
 
     @Override
+    public void onWritable(Link drained) {
+      asks.values().forEach(Ask::advance);
+    }
+
+    @Override
     public void onClosed(Link closed) {
       probe.reset();
       owed.clear();

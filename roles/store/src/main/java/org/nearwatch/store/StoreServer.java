@@ -52,11 +52,16 @@ final class StoreServer implements LinkHandler {
   /** A shard's page of subscribes ends once it has so much. */
   private static final int PAGE_BYTES = 256 << 10;
 
-  private sealed interface Task permits Answer, Nearest, Page {}
+  /** So much of bodies goes on a full link for one ask: a result or two of short posts. */
+  private static final int FEW_BODIES_BYTES = 16 << 10;
+
+  private sealed interface Task permits Answer, Bodies, Nearest, Page {}
 
   private non-sealed interface Answer extends Task {
     void write(Contents contents, WireWriter out) throws IOException;
   }
+
+  private record Bodies(Answer answer) implements Task {}
 
   private record Nearest(Questions questions) implements Task {}
 
@@ -64,7 +69,19 @@ final class StoreServer implements LinkHandler {
   private record Page(Answer answer) implements Task {}
 
   private record Ask(
-      Link link, long number, int shard, long leastPosition, Task task, long cameAtMillis) {}
+      Link link, long number, int shard, long leastPosition, Task task, long cameAtMillis) {
+    /**
+     * The longest answer that may be sent just now. A backlog of fills can keep a link full, and
+     * must not shut out the searches and bodies that readers wait for. Askers bound their calls.
+     */
+    int room() {
+      return switch (task) {
+        case Nearest _ when link.isOpen() -> Link.MAX_MESSAGE_BYTES;
+        case Bodies _ when link.isOpen() && !link.isWritable() -> FEW_BODIES_BYTES;
+        default -> link.isWritable() ? Link.MAX_MESSAGE_BYTES : 0;
+      };
+    }
+  }
 
   private record Turn(boolean mayWait, long number, Ask ask) {}
 
@@ -113,7 +130,7 @@ final class StoreServer implements LinkHandler {
   /** The copy that may answer, if there is one and the asker can be told. */
   private @Nullable ShardCopy copyFor(Ask ask) {
     ShardCopy copy = copies.get(ask.shard());
-    return copy != null && copy.isLive() && ask.link().isWritable() ? copy : null;
+    return copy != null && copy.isLive() && ask.room() > 0 ? copy : null;
   }
 
   private void serve(Ask ask) {
@@ -123,6 +140,7 @@ final class StoreServer implements LinkHandler {
     } else if (copy.position() >= ask.leastPosition()) {
       switch (ask.task()) {
         case Answer answer -> answer(ask, copy, copy.position(), answer);
+        case Bodies(Answer answer) -> answer(ask, copy, copy.position(), answer);
         case Nearest(Questions questions) ->
             (questions.pace == Pace.AT_ANY_COST ? lengthy : brief).add(ask);
         case Page _ -> pages.add(ask);
@@ -242,8 +260,7 @@ final class StoreServer implements LinkHandler {
 
   private void answer(Ask ask, ShardCopy copy, long position, Answer answer) {
     WireWriter out = Word.ANSWER.on(ask.number()).varint(position);
-    if (copy.read(contents -> answer.write(contents, out))
-        && out.size() <= Link.MAX_MESSAGE_BYTES) {
+    if (copy.read(contents -> answer.write(contents, out)) && out.size() <= ask.room()) {
       answered++;
       ask.link().send(out);
     } else {
@@ -260,7 +277,7 @@ final class StoreServer implements LinkHandler {
     return switch (in.oneOf(Call.values())) {
       case LOOK_UP -> lookUp(Lookup.read(in));
       case NEAREST -> nearest(in.list(Question::read), in.oneOf(Pace.values()));
-      case BODIES -> bodies(in.longs());
+      case BODIES -> new Bodies(bodies(in.longs()));
       case LIST -> list(in);
       case PINS -> pins(Extent.read(in), Pins.Cursor.read(in));
     };

@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.nearwatch.changes.protocol.Part;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
@@ -246,11 +248,33 @@ class RebuildsTest {
     assertThat(simulation.trace.counts()).containsKey("plan: Rebuild");
   }
 
-  @Test
-  void aResultThatIsWaitedForIsFilledBeforeTheRest() {
+  /** Near pins share their questions, and a narrow link is full all the time. */
+  @ParameterizedTest(name = "pins {0} cm apart, links of {1} bytes")
+  @CsvSource({"100, 512", "10000, 512", "140000, 512", "140000, " + Link.WRITABLE_BYTES})
+  void aResultThatIsWaitedForIsFilledBeforeTheRest(int apart, int linkBytes) {
+    beginABacklogOfFills(apart, linkBytes);
+
+    List<ReadOutcome> reads = new ArrayList<>();
+    for (int i = 0; i < 6000; i += 300) {
+      Subscription each = bazaar.feed.standing().get(i);
+      bazaar.readers.read(bazaar.gateway, each, GatewayNode.NEWEST, reads::add);
+    }
+    // One trip for the fill, and one for its post.
+    bazaar.world.runFor(2 * 400 + 150);
+
+    assertThat(reads).hasSize(20).hasOnlyElementsOfType(ReadOutcome.Found.class);
+    if (apart == 140_000) {
+      assertThat(cluster.total("subscriptions_short")).isPositive();
+    }
+    bazaar.world.runFor(10_000);
+    assertThat(cluster.total("subscriptions_short")).isZero();
+  }
+
+  /** Rebuilds 6,000 subscriptions from a store that is 400 ms away. */
+  private void beginABacklogOfFills(int apart, int linkBytes) {
     begin();
     for (int first = 0; first < 6000; first += 150) {
-      bazaar.write(each(first, first + 149, north -> search(north * 140_000, true)));
+      bazaar.write(each(first, first + 149, north -> search(north * apart, true)));
       bazaar.world.runFor(200);
     }
     bazaar.awaitTrimmed(bazaar.feed.end());
@@ -263,22 +287,11 @@ class RebuildsTest {
         () ->
             matchers().stream()
                 .allMatch(each -> cluster.status(each).figures().get("copies_lacking") == 0));
-    // A store refuses what a tiny link has no room for, and each refusal costs a round by chance.
-    bazaar.world.network().setWritableBytes(Link.WRITABLE_BYTES);
+    bazaar.world.network().setWritableBytes(linkBytes);
     bazaar.delay(Role.STORE, Role.MATCHER, 400);
 
     bazaar.join(matchers(), Role.ROUTER);
     bazaar.await("the first fills", () -> cluster.total("fills_total") > before);
-    List<ReadOutcome> reads = new ArrayList<>();
-    for (int i = 0; i < 6000; i += 300) {
-      Subscription each = bazaar.feed.standing().get(i);
-      bazaar.readers.read(bazaar.gateway, each, GatewayNode.NEWEST, reads::add);
-    }
-    // One round for the questions that are open, one for these, and one for their bodies.
-    bazaar.world.runFor(3 * 400 + 200);
-
-    assertThat(reads).hasSize(20).hasOnlyElementsOfType(ReadOutcome.Found.class);
-    assertThat(cluster.total("subscriptions_short")).isPositive();
   }
 
   @Test

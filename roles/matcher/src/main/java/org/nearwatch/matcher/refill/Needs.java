@@ -140,11 +140,17 @@ final class Needs {
     Queue queue = queue(urgency);
     if (!queue.deferred.containsKey(want.subscription())
         && !queue.due.contains(want.subscription())) {
+      boolean wasDue = false;
       for (Queue other : queues) {
         other.deferred.remove(want.subscription());
-        other.due.remove(want.subscription());
+        wasDue |= other.due.remove(want.subscription());
       }
-      queue.deferred.put(want.subscription(), nowMillis + urgency.patienceMillis());
+      if (wasDue && urgency == Urgency.SHORT_AND_WATCHED) {
+        // The source has had its time, and does not know of this copy's reader.
+        queue.due.add(want.subscription());
+      } else {
+        queue.deferred.put(want.subscription(), nowMillis + urgency.patienceMillis());
+      }
     }
   }
 
