@@ -215,6 +215,7 @@ final class CheckedStream implements EventSink {
 
   @Override
   public void refused(String reason) {
+    RESULTS_ARE_EXACT.require(!reason.contains("does not follow"), () -> reason);
     trace.count("stream: refused");
     over = true;
   }
