@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.LongSupplier;
 import org.nearwatch.faults.check.Promises;
 import org.nearwatch.faults.check.Verdict;
+import org.nearwatch.faults.history.ClientWrite;
 import org.nearwatch.faults.history.Event;
 import org.nearwatch.faults.history.RunHistory;
 import org.nearwatch.faults.record.RandomGateways;
@@ -15,6 +16,7 @@ import org.nearwatch.faults.record.Recorder;
 /** Clients that use a cluster while a test harms it, and are judged at the end. */
 final class Load implements AutoCloseable {
   private static final int POSTS_PER_SECOND = 200;
+  private static final int EDITS_PER_SECOND = 100;
   private static final int SURGE = 400;
   private static final int PARTS = 3;
   private static final long SEED = 1;
@@ -48,6 +50,24 @@ final class Load implements AutoCloseable {
                         read -> read.sentNanos() > now && read.floor() == RunHistory.DEFAULT_FLOOR)
                     .count()
                 >= 10);
+  }
+
+  /** Adds the clients that need a store. */
+  void trade() {
+    recorder.trade(EDITS_PER_SECOND);
+  }
+
+  /** Waits until edits and reads that began from now on have been served. */
+  void awaitTrade() throws Exception {
+    long now = System.nanoTime();
+    awaitService();
+    await(
+        "posts to be put",
+        () ->
+            history.acks.stream()
+                    .filter(ack -> ack.sentNanos() > now && ack.write() instanceof ClientWrite.Put)
+                    .count()
+                >= 4 * EDITS_PER_SECOND);
   }
 
   void assertPromisesKept() throws Exception {

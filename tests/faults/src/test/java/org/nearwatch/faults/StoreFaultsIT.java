@@ -1,12 +1,10 @@
 package org.nearwatch.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.nearwatch.faults.Programs.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.nearwatch.faults.history.ClientWrite;
 import org.nearwatch.faults.history.RunHistory;
 
 /** Store nodes die and lose their disks while posts are put, withdrawn and expire. */
@@ -14,7 +12,6 @@ class StoreFaultsIT {
   private static final String LAYOUT =
       "--stores 2 --matchers 2 --routers 1 --gateways 2 --set store_shards=4"
           + " --set checkpoint_millis=2000";
-  private static final int EDITS_PER_SECOND = 100;
 
   @Test
   void noPostIsLostOrComesBackAndResultsStayExact() throws Exception {
@@ -23,24 +20,24 @@ class StoreFaultsIT {
       List<NodeProcess> stores = cluster.withRole("store");
       NodeProcess first = stores.getFirst();
       NodeProcess second = stores.getLast();
-      load.recorder.trade(EDITS_PER_SECOND);
-      awaitTrade(load);
+      load.trade();
+      load.awaitTrade();
       cluster.awaitNode(first, "to checkpoint", node -> node.path("checkpoints_total").asInt() > 8);
       first.backUp();
 
       second.kill();
-      awaitTrade(load);
+      load.awaitTrade();
       second.wipe();
       second.start();
       JsonNode refilled = Cluster.entry(cluster.awaitHealthy(), second);
 
       // All now rests on the copies that were fetched.
       first.kill();
-      awaitTrade(load);
+      load.awaitTrade();
       second.kill();
       first.restoreBackup();
       first.start();
-      awaitTrade(load);
+      load.awaitTrade();
       second.start();
       JsonNode status = cluster.awaitHealthy();
       load.assertPromisesKept();
@@ -51,18 +48,5 @@ class StoreFaultsIT {
           .extracting(RunHistory.Removal::reason)
           .contains("withdrawn", "replaced", "expired");
     }
-  }
-
-  /** Waits until edits and reads that began from now on have been served. */
-  private static void awaitTrade(Load load) throws Exception {
-    long now = System.nanoTime();
-    load.awaitService();
-    await(
-        "posts to be put",
-        () ->
-            load.history.acks.stream()
-                    .filter(ack -> ack.sentNanos() > now && ack.write() instanceof ClientWrite.Put)
-                    .count()
-                >= 4 * EDITS_PER_SECOND);
   }
 }
