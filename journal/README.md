@@ -324,6 +324,7 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-lost-history-leftovers](bug-lost-history-leftovers.md): Four ways in which a lost history outlived its leap.
 - [bug-lost-narrowing](bug-lost-narrowing.md): After a forced recovery, a router kept boxes from the lost history.
 - [bug-lost-plan-holds-matcher](bug-lost-plan-holds-matcher.md): After a forced recovery, a matcher could wait for ever for a plan that was lost.
+- [bug-frozen-host-stops-matcher](bug-frozen-host-stops-matcher.md): A matcher that froze with the leader took the election for a rollback, and stopped.
 - [bug-lost-post-is-lent](bug-lost-post-is-lent.md): After a rollback, a matcher lent a lost post for a position that was used again.
 - [bug-lost-split-ends-all](bug-lost-split-ends-all.md): After `--without`, a lost split or merge ended all of a group's old subscriptions.
 - [bug-matcher-history-holes](bug-matcher-history-holes.md): A matcher could load a checkpoint from a history that the log had forgotten.
@@ -430,6 +431,8 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-slow-steps-never-throttled](bug-slow-steps-never-throttled.md): Posts that were dear enough were never slowed.
 - [bug-starting-gateway-reorders](bug-starting-gateway-reorders.md): A gateway that had just started let posts overtake a subscribe.
 - [bug-swollen-batch-test-flaky](bug-swollen-batch-test-flaky.md): A test of swollen batches failed on a loaded machine.
+- [bug-full-link-starves-readers](bug-full-link-starves-readers.md): A backlog of fills made the store refuse what readers waited for.
+- [bug-stop-closes-unread-request](bug-stop-closes-unread-request.md): A stopping gateway closed connections with requests in them.
 - [bug-thawed-gateway-stores-again](bug-thawed-gateway-stores-again.md): A gateway that woke from a long pause stored abandoned writes again.
 
 ### Streams and changes

@@ -51,7 +51,7 @@ The mistake was to let the newest tick speak for a folder. A checksum speaks onl
 has passed it. One that crosses into another run is put to the log, whether or not that run is news.
 Until the answer the folder lends under the old run, and its file says so. Without that, a matcher that was cut off just after such ticks kept them for good. Its test shows that it did not stop; the loan of a lost post follows only by reading.
 
-The needless stop remains, as a known bug. It takes less than I thought: a frozen host with the leader and a matcher can do, since the next run's ticks wait in its sockets. If the log kept the checksum of each run's first tick, a matcher could tell without the feed.
+The needless stop took less than I thought: one frozen host. It was ended by [naming each tick's run](bug-frozen-host-stops-matcher.md) after all.
 
 **What no system could know.** An earlier release's log goes back, uses positions again, trims them, and is then upgraded. A folder from the lost history returns. Take a second execution with no rollback, in which the folder's posts are the true ones. The folder has
 the same bytes in both. The log has no record, checksum or run for those positions in either, and if the holders have lost the bodies, nothing is left to compare but what an engine keeps of a post. So a lost post with the place and words of its successor cannot be told from it. In the second execution the folder may have the last copy, and must lend it. The guarantees list this case.

@@ -57,6 +57,7 @@ A single call costs one tick of the log, whatever its size, and `existing` one t
 
 The last was then tried, and is not in the code yet. The log turned a post and its remove into notes if they shared a tick. Streams then had to label results with the ends of ticks, or 3 of 14 seeds gave a wrong one.
 On a busier machine, 10,000 puts took 913 ms with distinct ids, 1,015 with each twice and 1,068 by Zipf's law, as medians of five, and none was refused.
+It stays out for a flaw that reading shows. A reader may resume from any position, such as a put's own, and if a hidden post was live there, it is not told that the post left. No copy has seen that post, so delivery cannot mend this.
 
 **JavaScript listed by 100**, the API's default, and each page waits for a tick. It now asks for 1,000, as Java does. Listing 32,000 took 13.4, 11.0, 10.9 and 9.4 s before, and 3.4, 2.4, 2.3 and 1.7 s after, in turn.
 
