@@ -81,9 +81,7 @@ public final class BackupCommand implements Callable<Integer> {
       }
     }
     long end = copied.extent().end();
-    new BackupManifest(
-            BackupManifest.VERSION, end, copied.extent().wallMillis(), nodes, tidy(nodes))
-        .write(backup);
+    BackupManifest.endingNow(end, copied.extent().wallMillis(), nodes, tidy(nodes)).write(backup);
     System.out.printf(
         "backed up %d %s through position %d into %s%n",
         copied.snapshots().size(), copied.parts().name(), end, backup);

@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -24,7 +25,8 @@ import org.nearwatch.raft.Seed;
  * The file {@code backup.json}. It is written last, so a folder without it is no backup.
  *
  * @param position the last that the backup holds
- * @param takenAtMillis the log leader's time of day at that position
+ * @param takenAtMillis the log leader's time of day at that position, or the backup's end if
+ *     earlier
  * @param nodes the files of each log node, and of each holder of a shard or else of a group, by its
  *     name
  * @param checksums each file's CRC-32C
@@ -45,6 +47,25 @@ record BackupManifest(
       new ObjectMapper()
           .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
           .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES);
+
+  /** A leader's clock that was ahead must not make the backup one that no restore accepts. */
+  static BackupManifest endingNow(
+      long position,
+      long leaderMillis,
+      SortedMap<String, List<String>> nodes,
+      SortedMap<String, Long> checksums) {
+    long takenAt = Math.min(leaderMillis, System.currentTimeMillis());
+    return new BackupManifest(VERSION, position, takenAt, nodes, checksums);
+  }
+
+  /** A restore's positions come from the clock, so one that is set back would use them again. */
+  void requirePast() throws IOException {
+    if (System.currentTimeMillis() < takenAtMillis) {
+      throw new IOException(
+          "the backup was taken at %s, which is later than this machine's clock; set the clock"
+              .formatted(Instant.ofEpochMilli(takenAtMillis)));
+    }
+  }
 
   static BackupManifest read(Path backup) throws IOException {
     Path file = backup.resolve(FILE);

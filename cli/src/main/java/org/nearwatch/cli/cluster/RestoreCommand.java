@@ -92,11 +92,7 @@ public final class RestoreCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     var _ = LevelMark.open(backup);
     BackupManifest manifest = BackupManifest.read(backup);
-    if (System.currentTimeMillis() < manifest.takenAtMillis()) {
-      throw new IOException(
-          "the backup was taken at %s, which is later than this machine's clock; set the clock"
-              .formatted(Instant.ofEpochMilli(manifest.takenAtMillis())));
-    }
+    manifest.requirePast();
     try {
       new Run(manifest).restore();
     } finally {

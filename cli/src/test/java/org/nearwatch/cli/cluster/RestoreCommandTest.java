@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nearwatch.core.cluster.ClusterSpec;
@@ -17,6 +19,16 @@ import org.nearwatch.core.io.Address;
 
 class RestoreCommandTest {
   @TempDir Path folder;
+
+  @Test
+  void aBackupIsNotDatedByALeadersClockThatWasAhead() throws IOException {
+    long ahead = System.currentTimeMillis() + Duration.ofDays(400).toMillis();
+
+    BackupManifest.endingNow(1, ahead, new TreeMap<>(), new TreeMap<>()).requirePast();
+
+    var future = new BackupManifest(1, 1, ahead, new TreeMap<>(), new TreeMap<>());
+    assertThatThrownBy(future::requirePast).hasMessageContaining("set the clock");
+  }
 
   @Test
   void noNodeStartsOnAFolderWhoseRestoreWasCutShort() throws IOException {
