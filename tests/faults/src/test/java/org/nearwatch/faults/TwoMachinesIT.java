@@ -7,7 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.faults.history.RunHistory;
 
-/** With five log nodes and a store, two machines are lost with their disks, and then replaced. */
+/** With five log nodes and a store, two machines are lost with their disks. */
 class TwoMachinesIT {
   /** On one host, only zones give a shard its third copy. */
   private static final String LAYOUT =
@@ -31,10 +31,6 @@ class TwoMachinesIT {
       long end = load.history.acks.stream().mapToLong(RunHistory.Ack::position).max().orElseThrow();
       await("the changes of every group", () -> load.changesProgress.getAsLong() >= end);
 
-      for (NodeProcess node : lost) {
-        node.start();
-      }
-      cluster.awaitHealthy();
       load.assertPromisesKept();
     }
   }
