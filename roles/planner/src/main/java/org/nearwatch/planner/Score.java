@@ -27,6 +27,12 @@ final class Score {
   /** A full matcher stops subscribes, so this soon outweighs any imbalance of work. */
   private static final double FULL_WEIGHT = 20;
 
+  /**
+   * Room wavers with each checkpoint, so a nearly full receiver counts as this much fuller. Without
+   * that, matchers that are all nearly full pass groups round for ever.
+   */
+  private static final double ROOM_DOUBT = 0.03;
+
   /** A move is scored as if its group were this much larger, so that no error makes it a loss. */
   private static final double CAUTION = 4 / 3.0;
 
@@ -58,8 +64,10 @@ final class Score {
     double least = layout.grain * LEAST_LOAD_A_BULK * group.bulk();
     double load = group.load < least ? 0 : CAUTION * group.load;
     long bytes = (long) (CAUTION * group.bytes());
-    double before = of(layout, from, 0, 0) + of(layout, to, 0, 0);
-    return (before - of(layout, from, -load, -bytes) - of(layout, to, load, bytes)) / CAUTION;
+    long doubt = to.fullness(bytes) + ROOM_DOUBT > FULL ? (long) (ROOM_DOUBT * to.roomBytes) : 0;
+    double relief = of(layout, from, 0, 0) - of(layout, from, -load, -bytes);
+    double burden = of(layout, to, load, doubt + bytes) - of(layout, to, 0, doubt);
+    return (relief - burden) / CAUTION;
   }
 
   private static double of(Layout layout, PlannedMatcher matcher, double moreLoad, long moreBytes) {

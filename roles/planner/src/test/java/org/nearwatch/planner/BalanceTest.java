@@ -3,6 +3,7 @@ package org.nearwatch.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Setting;
@@ -289,6 +290,29 @@ class BalanceTest {
         assertThat(rig.steps(Step.AddCopy.class)).isEmpty();
       }
     }
+  }
+
+  @Test
+  void matchersThatAreAllNearlyFullDoNotPassGroupsRound() {
+    Rig rig = Rig.settled(12);
+    heat(rig, 0);
+    rig.run(60);
+    double room = rig.matchers().stream().mapToLong(rig::bytes).average().orElseThrow() / 0.87;
+    Random random = new Random(1);
+
+    for (int second = 0; second < 300; second++) {
+      if (second == 200) {
+        rig.steps.clear();
+      }
+      // Free disk space comes and goes with each checkpoint.
+      rig.matchers()
+          .forEach(name -> rig.roomOf.put(name, (long) (room * random.nextDouble(0.99, 1.01))));
+      rig.run(1);
+    }
+
+    assertThat(rig.steps(Step.AddCopy.class))
+        .hasSizeLessThan(5)
+        .noneMatch(move -> move.reason().contains("memory"));
   }
 
   @Test

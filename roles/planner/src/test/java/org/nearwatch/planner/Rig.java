@@ -85,6 +85,7 @@ final class Rig {
   PlannerRules rules = PlannerRules.of(Settings.DEFAULTS);
   int blockSize = 100;
   long roomBytes = Long.MAX_VALUE / 2;
+  final Map<String, Long> roomOf = new HashMap<>();
   Plan plan = Plan.EMPTY;
   long now;
 
@@ -230,7 +231,7 @@ final class Rig {
               name,
               new LoadReport(
                   plan.position(),
-                  roomBytes,
+                  roomOf.getOrDefault(name, roomBytes),
                   1,
                   slow,
                   core.getOrDefault(name, 1.0),
