@@ -48,6 +48,7 @@ public final class Streamer {
     this.barrier = barrier;
     this.newClient = newClient;
     client = start();
+    changes.findCopiesIn(group -> client.copiesOf(group));
     changes.proveRestBy(position -> client.feedRestsAt(position));
     loop.every(PUBLISH_MILLIS, () -> counts = client.counts());
   }

@@ -164,7 +164,12 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     room.countRequests(delivery::requests);
     changes =
         new ChangeServer(
-            env, borrower, bodies::readInBulk, room.heap().historyBytes(), room::idleBytes);
+            env,
+            delivery,
+            borrower,
+            bodies::readInBulk,
+            room.heap().historyBytes(),
+            room::idleBytes);
     meter = new LoadMeter(env, this, room::engineRoomBytes);
     lineage = new Lineage(loop, copies, this::start);
     unloader = new Unloader(loop, self, copies, room, this::stop);
@@ -256,7 +261,6 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
       started.remove(copy.group);
       routes.close(copy.group);
       delivery.remove(copy.group);
-      changes.copies().remove(copy.group);
       meter.remove(copy.group);
       if (refiller != null) {
         refiller.remove(copy.group);
@@ -301,7 +305,6 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     }
     for (int i = 0; i < step.copies(); i++) {
       delivery.advanced(step.group(i), step.tick(), step.position());
-      changes.copies().advanced(step.group(i), step.tick(), step.position());
     }
     delivery.flush();
     sheet.endBatch();
@@ -411,7 +414,6 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     if (step.position() < copy.exactAt && copy.offered) {
       copy.offered = false;
       delivery.remove(copy.group);
-      changes.copies().remove(copy.group);
       withdrawn++;
     }
     copy.position = step.position();
@@ -441,7 +443,7 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     if (position > planPosition) {
       retiredAt.put(group, position);
     }
-    changes.copies().retires(group, step);
+    changes.retires(group, step);
     stop(copy);
     LOG.debug("group {} retired at position {}", group, position);
     lineage.retire(copy, engine, step);
@@ -514,7 +516,6 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     if (copy.caughtUp && copy.isExact() && !copy.offered) {
       copy.offered = true;
       delivery.add(copy.group, copy.engine(), copy.position);
-      changes.copies().add(copy.group, copy.engine(), copy.position);
     }
   }
 

@@ -12,13 +12,14 @@ import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Plan;
+import org.nearwatch.delivery.CopyDirectory;
 
 /**
  * Runs the streams of changes of one of a gateway's threads. It has links to the matchers only
  * while it has a stream, so they keep histories only then. Confined to its loop.
  */
 public final class ChangeClient {
-  /** How often a stream that waits looks again. Half the time between a matcher's offers. */
+  /** How often a stream that waits looks again. Half the time between a matcher's marks. */
   private static final int REVIEW_MILLIS = 50;
 
   /** A page waits some 10 ms for a matcher's step, so this many keep one core rendering. */
@@ -62,6 +63,11 @@ public final class ChangeClient {
   /** The plan that it last heard has every change up to this position. */
   public void planIsComplete(long through) {
     planCompleteThrough = through;
+  }
+
+  /** Takes the directory that the thread's watches go by. */
+  public void findCopiesIn(CopyDirectory directory) {
+    matchers.findCopiesIn(directory);
   }
 
   /** Takes what tells whether the log has lately said that the feed ends at a position. */

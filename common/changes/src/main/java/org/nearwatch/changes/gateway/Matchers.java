@@ -10,28 +10,35 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
-import org.nearwatch.changes.protocol.Offer;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
+import org.nearwatch.delivery.CopyDirectory;
 
-/** A link to each matcher, and the copies that they offer. */
+/**
+ * Says where groups stand and whom to ask, by the {@link CopyDirectory}. It has a link of its own
+ * to each matcher, so that pages hold up no watch, and counts only the copies that it can reach on
+ * those.
+ */
 final class Matchers {
   /** As long as a matcher may be silent: one that speaks but stands still is of no more use. */
   private static final long STALL_MILLIS = QuestionLink.SILENCE_MILLIS;
 
-  private record Copy(QuestionLink link, Offer offer) {}
+  private record Copy(QuestionLink link, long mark, long position) {}
 
   /** Where a group stands, and when it last moved or had no group ahead of it. */
   private record Pace(long position, long soundAtMillis) {}
 
   private final Env env;
   private final Map<Address, QuestionLink> links = new LinkedHashMap<>();
-  private final Map<QuestionLink, List<Offer>> offers = new LinkedHashMap<>();
-  private final Int2ObjectMap<List<Copy>> byGroup = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectMap<Pace> paces = new Int2ObjectOpenHashMap<>();
+  private CopyDirectory directory = _ -> List.of();
 
   Matchers(Env env) {
     this.env = env;
+  }
+
+  void findCopiesIn(CopyDirectory shared) {
+    directory = shared;
   }
 
   /** Keeps links to these, and to no others. */
@@ -42,10 +49,7 @@ final class Matchers {
     for (Address address : addresses) {
       links.computeIfAbsent(
           address,
-          _ ->
-              old.containsKey(address)
-                  ? old.get(address)
-                  : new QuestionLink(env, address, this::set));
+          _ -> old.containsKey(address) ? old.get(address) : new QuestionLink(env, address));
     }
     unwanted.removeAll(new HashSet<>(links.values()));
     unwanted.forEach(QuestionLink::close);
@@ -68,13 +72,13 @@ final class Matchers {
   /** Whether a copy of the group is on offer, and does not stand still behind other groups. */
   boolean isLive(int group) {
     Pace pace = paces.get(group);
-    return byGroup.containsKey(group)
+    return !copiesOf(group).isEmpty()
         && (pace == null || env.loop().nowMillis() - pace.soundAtMillis < STALL_MILLIS);
   }
 
   /** How far the group's best copy has come, or -1 if none is on offer. */
   long position(int group) {
-    return best(group, Offer::position);
+    return best(group, Copy::position);
   }
 
   /**
@@ -83,15 +87,15 @@ final class Matchers {
   long commonMark(Set<Integer> groups) {
     return groups.stream()
         .filter(this::isLive)
-        .mapToLong(group -> best(group, Offer::mark))
+        .mapToLong(group -> best(group, Copy::mark))
         .min()
         .orElse(-1);
   }
 
-  private long best(int group, ToLongFunction<Offer> by) {
+  private long best(int group, ToLongFunction<Copy> by) {
     long best = -1;
-    for (Copy copy : byGroup.getOrDefault(group, List.of())) {
-      best = Math.max(best, by.applyAsLong(copy.offer));
+    for (Copy copy : copiesOf(group)) {
+      best = Math.max(best, by.applyAsLong(copy));
     }
     return best;
   }
@@ -99,8 +103,8 @@ final class Matchers {
   /** The least busy matcher that may know the lap's group as of a position, if there is one. */
   @Nullable QuestionLink choose(Lap lap, long at) {
     QuestionLink best = null;
-    for (Copy copy : byGroup.getOrDefault(lap.group, List.of())) {
-      if (copy.offer.covers(at)
+    for (Copy copy : copiesOf(lap.group)) {
+      if (copy.position >= at
           && !lap.refusers.contains(copy.link)
           && (best == null || copy.link.openQuestions() < best.openQuestions())) {
         best = copy.link;
@@ -109,18 +113,15 @@ final class Matchers {
     return best;
   }
 
-  private void set(QuestionLink link, List<Offer> latest) {
-    List<Offer> before = latest.isEmpty() ? offers.remove(link) : offers.put(link, latest);
-    for (Offer offer : before == null ? List.<Offer>of() : before) {
-      byGroup.computeIfPresent(
-          offer.group(),
-          (_, copies) -> {
-            copies.removeIf(copy -> copy.link.equals(link));
-            return copies.isEmpty() ? null : copies;
-          });
+  private List<Copy> copiesOf(int group) {
+    List<Copy> copies = new ArrayList<>(2);
+    for (CopyDirectory.Entry entry : directory.copiesOf(group)) {
+      QuestionLink link = links.get(entry.matcher());
+      if (link != null && link.isServed()) {
+        long mark = link.markOf(entry.position());
+        copies.add(new Copy(link, mark, Math.max(mark, entry.position())));
+      }
     }
-    for (Offer offer : latest) {
-      byGroup.computeIfAbsent(offer.group(), _ -> new ArrayList<>(2)).add(new Copy(link, offer));
-    }
+    return copies;
   }
 }

@@ -2,13 +2,14 @@ package org.nearwatch.changes.gateway;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiConsumer;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.changes.protocol.ChangeProtocol;
 import org.nearwatch.changes.protocol.ChangeProtocol.Reply;
-import org.nearwatch.changes.protocol.Offer;
 import org.nearwatch.changes.protocol.Page;
 import org.nearwatch.changes.protocol.PageQuestion;
 import org.nearwatch.core.io.Address;
@@ -23,8 +24,8 @@ import org.nearwatch.core.wire.WireWriter;
 
 /** The link to one matcher, and the questions that it has yet to answer. */
 final class QuestionLink implements LinkHandler {
-  /** Ten offers have failed to come, which is longer than a collector's pause. */
-  static final long SILENCE_MILLIS = 10L * ChangeProtocol.OFFER_MILLIS;
+  /** Ten lists of marks have failed to come, which is longer than a collector's pause. */
+  static final long SILENCE_MILLIS = 10L * ChangeProtocol.MARKS_MILLIS;
 
   /** A page may wait seconds for a slow disk. After this the disk is taken to hang. */
   private static final long PATIENCE_MILLIS = 30_000;
@@ -35,17 +36,15 @@ final class QuestionLink implements LinkHandler {
 
   private final Loop loop;
   private final Redial link;
-  private final BiConsumer<QuestionLink, List<Offer>> offered;
   private final Long2ObjectLinkedOpenHashMap<Open> open = new Long2ObjectLinkedOpenHashMap<>();
   private final WireWriter out = new WireWriter();
   private Set<Long> toldAims = Set.of();
+  private NavigableSet<Long> marks = new TreeSet<>();
   private long ids = ChangeProtocol.AIMS;
   private long heardAtMillis;
 
-  /** {@code offered} hears all that the matcher offers, each time. */
-  QuestionLink(Env env, Address address, BiConsumer<QuestionLink, List<Offer>> offered) {
+  QuestionLink(Env env, Address address) {
     loop = env.loop();
-    this.offered = offered;
     link = new Redial(env, () -> address, ChangeProtocol.SERVICE, this);
   }
 
@@ -54,6 +53,19 @@ final class QuestionLink implements LinkHandler {
     open.put(++ids, new Open(question, loop.nowMillis(), done));
     question.write(out.clear().varint(ids));
     link.send(out);
+  }
+
+  /** Whether the matcher speaks, and has any copy. */
+  boolean isServed() {
+    return !marks.isEmpty();
+  }
+
+  /**
+   * The mark of a copy that was last heard of at a position. If that is before all marks, it is old
+   * news, since no copy is behind the least.
+   */
+  long markOf(long position) {
+    return Objects.requireNonNullElse(marks.floor(position), marks.first());
   }
 
   int openQuestions() {
@@ -90,8 +102,8 @@ final class QuestionLink implements LinkHandler {
   public void onMessage(Link from, WireReader in) {
     heardAtMillis = loop.nowMillis();
     Reply reply = in.oneOf(REPLIES);
-    if (reply == Reply.OFFERS) {
-      offered.accept(this, in.list(Offer::read));
+    if (reply == Reply.MARKS) {
+      marks = new TreeSet<>(in.list(WireReader::varlong));
       return;
     }
     long id = in.varlong();
@@ -111,7 +123,7 @@ final class QuestionLink implements LinkHandler {
   }
 
   private void lost() {
-    offered.accept(this, List.of());
+    marks.clear();
     List<Open> unanswered = List.copyOf(open.values());
     open.clear();
     unanswered.forEach(each -> each.done.accept(null));

@@ -9,17 +9,18 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.changes.protocol.ChangeProtocol;
 import org.nearwatch.changes.protocol.ChangeProtocol.Reply;
-import org.nearwatch.changes.protocol.Offer;
 import org.nearwatch.changes.protocol.PageQuestion;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.LinkHandler;
 import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.delivery.Bodies;
+import org.nearwatch.delivery.server.DeliveryServer;
 
 /** Answers gateways' questions about changes, a page at a time. Confined to the matcher's loop. */
 public final class ChangeServer {
@@ -77,25 +78,31 @@ public final class ChangeServer {
   private long fileRecords;
 
   /**
-   * Starts to accept gateways.
+   * Starts to accept gateways, and serves them the copies that {@code delivery} offers.
    *
    * @param historyBytes for all copies together. Records read from files may take as much again.
    * @param spareBytes what slow readers' rounds may hold besides, for as long as it is spare
    */
   public ChangeServer(
-      Env env, Bodies bodies, Archive archive, long historyBytes, LongSupplier spareBytes) {
+      Env env,
+      DeliveryServer delivery,
+      Bodies bodies,
+      Archive archive,
+      long historyBytes,
+      LongSupplier spareBytes) {
     loop = env.loop();
     this.bodies = bodies;
     this.archive = archive;
     histories = new Histories(loop, historyBytes, spareBytes);
+    delivery.observe(histories);
     cache = new RecordCache(historyBytes);
-    loop.every(ChangeProtocol.OFFER_MILLIS, this::patrol);
+    loop.every(ChangeProtocol.MARKS_MILLIS, this::patrol);
     env.network().serve(ChangeProtocol.SERVICE, Gateway::new);
   }
 
-  /** The copies that it serves, which the matcher keeps up to date. */
-  public Histories copies() {
-    return histories;
+  /** Notes the step of the plan that ends a group, before the group is removed. */
+  public void retires(int group, Step step) {
+    histories.retires(group, step);
   }
 
   public void report(NodeStatus.Builder status) {
@@ -114,7 +121,7 @@ public final class ChangeServer {
   private void patrol() {
     if (!gateways.isEmpty()) {
       linkedAtMillis = loop.nowMillis();
-      offer(gateways);
+      sendMarks(gateways);
     } else if (loop.nowMillis() - linkedAtMillis > LINGER_MILLIS) {
       histories.keep(false);
       cache.clear();
@@ -122,8 +129,10 @@ public final class ChangeServer {
     histories.trim(ChangeProtocol.newest(gateways.stream().flatMap(each -> each.aims.stream())));
   }
 
-  private void offer(List<Gateway> to) {
-    out.clear().u8(Reply.OFFERS.ordinal()).list(histories.offers(), Offer::write);
+  private void sendMarks(List<Gateway> to) {
+    out.clear()
+        .u8(Reply.MARKS.ordinal())
+        .list(histories.marks(), (mark, list) -> list.varint(mark));
     to.stream().filter(each -> each.link.isWritable()).forEach(each -> each.link.send(out));
   }
 
@@ -260,7 +269,7 @@ public final class ChangeServer {
       gateways.add(this);
       linkedAtMillis = loop.nowMillis();
       histories.keep(true);
-      offer(List.of(this));
+      sendMarks(List.of(this));
     }
 
     @Override

@@ -1,15 +1,16 @@
 package org.nearwatch.changes.matcher;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import org.nearwatch.changes.protocol.Offer;
 import org.nearwatch.changes.protocol.PageQuestion;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Step;
+import org.nearwatch.delivery.server.CopyObserver;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.engine.Trail;
 
@@ -17,7 +18,7 @@ import org.nearwatch.engine.Trail;
  * A matcher's exact copies, each with its history while someone follows the changes. Between the
  * loop's tasks, each engine must stand at the position last given for it.
  */
-public final class Histories {
+final class Histories implements CopyObserver {
   /** A child that is not running this long after its split will not start where that left it. */
   private static final long LEGACY_MILLIS = 10_000;
 
@@ -57,7 +58,7 @@ public final class Histories {
     trails = new Trail.Room(maxBytes);
   }
 
-  /** Takes a copy that is exact at {@code position}. */
+  @Override
   public void add(int group, Engine engine, long position) {
     Legacy legacy = legacies.remove(group);
     CopyHistory history =
@@ -68,12 +69,9 @@ public final class Histories {
     copies.put(group, new Copy(engine, history));
   }
 
-  /** To be called after every step, even an empty one. A group that is not here is ignored. */
+  @Override
   public void advanced(int group, long tick, long position) {
-    Copy copy = copies.get(group);
-    if (copy == null) {
-      return;
-    }
+    Copy copy = Objects.requireNonNull(copies.get(group));
     copy.marks.stepped(tick, position, loop.nowMillis());
     Trail trail = kept ? copy.engine.takeTrail() : null;
     if (trail == null) {
@@ -87,8 +85,7 @@ public final class Histories {
     }
   }
 
-  /** Notes the step of the plan that ends a group, before the group is removed. */
-  public void retires(int group, Step step) {
+  void retires(int group, Step step) {
     Copy parent = copies.get(group);
     if (kept && parent != null && step instanceof Step.SplitGroup split) {
       for (int child : split.into().groups()) {
@@ -98,11 +95,9 @@ public final class Histories {
     }
   }
 
+  @Override
   public void remove(int group) {
-    Copy copy = copies.remove(group);
-    if (copy != null) {
-      copy.engine.keepTrail(null);
-    }
+    Objects.requireNonNull(copies.remove(group)).engine.keepTrail(null);
   }
 
   /** Starts or stops keeping histories. */
@@ -153,14 +148,11 @@ public final class Histories {
     return copies.values().stream().mapToLong(copy -> copy.history.bytes()).sum();
   }
 
-  List<Offer> offers() {
-    return copies.entrySet().stream().map(each -> offer(each.getKey(), each.getValue())).toList();
-  }
-
-  private Offer offer(int group, Copy copy) {
-    long position = copy.history.position();
-    long since = Math.min(copy.history.since(), copy.history.oldestAim());
-    return new Offer(group, since, copy.marks.best(position, loop.nowMillis()), position);
+  List<Long> marks() {
+    return copies.values().stream()
+        .map(copy -> copy.marks.best(copy.history.position(), loop.nowMillis()))
+        .distinct()
+        .toList();
   }
 
   /** Null if the group is not here, or its results as of that position are not known. */

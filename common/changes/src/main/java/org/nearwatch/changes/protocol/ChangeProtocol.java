@@ -10,7 +10,9 @@ import org.nearwatch.core.wire.Format;
 
 /**
  * The messages between a gateway and a matcher. The matcher keeps no cursor for a stream: each
- * {@link PageQuestion} stands alone, and any copy of the group may answer the next.
+ * {@link PageQuestion} stands alone, and any copy of the group may answer the next. Which matcher
+ * has which copy is known from delivery. A copy's <em>mark</em> is a recent position as of which it
+ * knows its results, and at which other copies are likely to have stopped too.
  *
  * <pre>
  * to the matcher
@@ -18,7 +20,7 @@ import org.nearwatch.core.wire.Format;
  *   AIMS     a list of the positions that unfinished rounds aim at, which replaces the last
  *
  * to the gateway
- *   OFFERS   a list of {@link Offer}, which replaces the last; it is also the sign of life
+ *   MARKS    a list of its copies' marks, each once; it replaces the last, and is the sign of life
  *   PAGE     id {@link Page}
  *   COLD_PAGE  the same, if its records had to be read from files
  *   REFUSAL  id                 the copy does not know its results as of that position
@@ -33,12 +35,12 @@ public final class ChangeProtocol {
   /** A matcher holds only the newest so many, since each costs it a pass over its insertions. */
   private static final int MAX_AIMS = 64;
 
-  /** The time between offers. It adds half of itself to the age of a change. */
-  public static final int OFFER_MILLIS = 100;
+  /** The time between lists of marks. It adds half of itself to the age of a change. */
+  public static final int MARKS_MILLIS = 100;
 
   /** The first byte of a message to the gateway. */
   public enum Reply {
-    OFFERS,
+    MARKS,
     PAGE,
     COLD_PAGE,
     REFUSAL

@@ -2,10 +2,13 @@ package org.nearwatch.changes.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.plan.Plan.RejectedException;
+import org.nearwatch.delivery.CopyDirectory;
 import org.nearwatch.testkit.KnownBug;
 
 class ChangeStreamTest {
@@ -46,6 +49,33 @@ class ChangeStreamTest {
     }
 
     assertThat(rig.busy).containsExactly("this gateway has its limit of 5 streams of changes");
+  }
+
+  @Test
+  void aStreamGoesOnWhileTheDirectoryHearsNothing() throws RejectedException {
+    Rig rig = small();
+
+    var heard = IntStream.rangeClosed(0, 3).mapToObj(rig.directory::copiesOf).toList();
+    rig.directory = heard::get;
+
+    rig.awaitProgress(rig.end + 100);
+  }
+
+  @Test
+  void noProgressPassesAGroupThatTheDirectoryLacks() throws RejectedException {
+    Rig rig = resting();
+    CopyDirectory whole = rig.directory;
+    long rested = rig.end;
+
+    rig.directory = group -> group == 2 ? List.of() : whole.copiesOf(group);
+    rig.posting = true;
+    assertThat(rig.progressIn(10_000)).isZero();
+    assertThat(rig.matchers)
+        .map(each -> each.hasSentAfter(rested))
+        .containsExactly(true, false, true);
+
+    rig.directory = whole;
+    rig.awaitProgress(rig.end);
   }
 
   @Test

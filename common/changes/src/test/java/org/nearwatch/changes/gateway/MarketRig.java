@@ -29,6 +29,8 @@ import org.nearwatch.core.record.Fill;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.delivery.Bodies;
+import org.nearwatch.delivery.client.DeliveryClient;
+import org.nearwatch.delivery.server.DeliveryServer;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.engine.RankedMatch;
 import org.nearwatch.engine.Want;
@@ -91,7 +93,7 @@ final class MarketRig implements ChangeSink {
     /** It learns the phrases of the subscribes that pass through it. */
     private final RecordBatch batch = new RecordBatch();
 
-    private final ChangeServer server;
+    private final DeliveryServer server;
     private final Set<Long> kept = new HashSet<>();
     private int applied;
 
@@ -103,15 +105,16 @@ final class MarketRig implements ChangeSink {
                 Arrays.stream(posts).takeWhile(kept::contains).mapToObj(records::get).toList();
             env.loop().execute(() -> done.accept(run));
           };
-      server = new ChangeServer(env, this, files, historyBytes, () -> 0);
+      server = new DeliveryServer(env, this);
+      new ChangeServer(env, server, this, files, historyBytes, () -> 0);
       forget();
     }
 
     /** Starts its history afresh, as a copy that has just been loaded does. */
     void forget() {
-      server.copies().remove(GROUP);
+      server.remove(GROUP);
       long position = applied == 0 ? 1 : market.ticks.get(applied - 1).endPosition();
-      server.copies().add(GROUP, engine, position);
+      server.add(GROUP, engine, position);
     }
 
     private void follow() {
@@ -129,7 +132,8 @@ final class MarketRig implements ChangeSink {
           kept.add(batch.position(i));
         }
       }
-      server.copies().advanced(GROUP, applied, market.committed());
+      server.advanced(GROUP, applied, market.committed());
+      server.flush();
     }
 
     @Override
@@ -168,7 +172,11 @@ final class MarketRig implements ChangeSink {
       steps.add(new Step.PutMember(new Member(node, false)));
     }
     steps.add(new Step.AddLane(new Branch.Leaf(GROUP), List.of(List.of("a", "b"))));
-    client.follow(Plan.EMPTY.apply(new PlanChange(0, steps), 1));
+    Plan plan = Plan.EMPTY.apply(new PlanChange(0, steps), 1);
+    var delivery = new DeliveryClient(gateway, 0);
+    delivery.follow(plan);
+    client.findCopiesIn(delivery);
+    client.follow(plan);
     open(1);
     tick();
   }

@@ -27,6 +27,9 @@ import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.delivery.Bodies;
+import org.nearwatch.delivery.CopyDirectory;
+import org.nearwatch.delivery.client.DeliveryClient;
+import org.nearwatch.delivery.server.DeliveryServer;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.testkit.SimWorld;
 
@@ -54,6 +57,7 @@ final class Rig implements ChangeSink {
 
   long end = 1;
   ChangeStream stream;
+  CopyDirectory directory;
 
   private final Map<Long, byte[]> records = new HashMap<>();
   private final List<Long> posts = new ArrayList<>();
@@ -76,7 +80,7 @@ final class Rig implements ChangeSink {
 
     private final int group;
     private final Engine engine = new Engine();
-    private final ChangeServer server;
+    private final DeliveryServer server;
     private int applied;
 
     Matcher(int group, int count, long historyBytes) {
@@ -89,7 +93,8 @@ final class Rig implements ChangeSink {
                   .execute(
                       () -> done.accept(Arrays.stream(positions).mapToObj(records::get).toList()));
       Bodies memory = Bodies.inMemory(env.loop(), post -> cold ? null : records.get(post));
-      server = new ChangeServer(env, memory, files, historyBytes, () -> 0);
+      server = new DeliveryServer(env, memory);
+      new ChangeServer(env, server, memory, files, historyBytes, () -> 0);
       for (int i = 0; i < count; i++) {
         subscriptions.add(++end);
         sent.put(end, new HashSet<>());
@@ -107,7 +112,8 @@ final class Rig implements ChangeSink {
       while (!stalled && applied < posts.size() - lagTicks) {
         long post = posts.get(applied++);
         apply(post, records.get(post));
-        server.copies().advanced(group, applied, post);
+        server.advanced(group, applied, post);
+        server.flush();
       }
     }
 
@@ -128,8 +134,12 @@ final class Rig implements ChangeSink {
       steps.add(new Step.AddLane(new Branch.Leaf(group), List.of(List.of(name))));
     }
     start = end;
-    matchers.forEach(each -> each.server.copies().add(each.group, each.engine, start));
+    matchers.forEach(each -> each.server.add(each.group, each.engine, start));
     plan = Plan.EMPTY.apply(new PlanChange(0, steps), 1);
+    var delivery = new DeliveryClient(gateway, 0);
+    delivery.follow(plan);
+    directory = delivery;
+    client.findCopiesIn(group -> directory.copiesOf(group));
     client.follow(plan);
     client.proveRestBy(position -> logAnswers && position == end);
     open();

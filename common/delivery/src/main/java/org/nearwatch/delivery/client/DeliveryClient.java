@@ -11,6 +11,7 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.delivery.CopyDirectory;
 import org.nearwatch.delivery.DeliveryLimits;
 import org.nearwatch.delivery.EventSink;
 import org.nearwatch.delivery.Lags;
@@ -21,7 +22,7 @@ import org.nearwatch.delivery.Watching;
  * Reads and watches subscriptions, wherever their groups are. Confined to one loop. No callback or
  * sink is ever called from inside the call that passed it in.
  */
-public final class DeliveryClient {
+public final class DeliveryClient implements CopyDirectory {
   /** A twentieth of the 2 s that a result may be behind. */
   private static final int REVIEW_MILLIS = 100;
 
@@ -136,6 +137,11 @@ public final class DeliveryClient {
   /** The groups of which each matcher offers a live copy, or did within the last second. */
   public Map<String, int[]> offers() {
     return directory.offers();
+  }
+
+  @Override
+  public List<CopyDirectory.Entry> copiesOf(int group) {
+    return directory.copiesOf(group);
   }
 
   /** False while some group of the plan has had no copy that speaks for a second. */

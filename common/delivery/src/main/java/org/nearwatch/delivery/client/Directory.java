@@ -19,6 +19,7 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
+import org.nearwatch.delivery.CopyDirectory;
 import org.nearwatch.delivery.DeliveryProtocol;
 import org.nearwatch.delivery.Lags;
 
@@ -299,6 +300,11 @@ final class Directory implements Source.Attention {
     Map<String, int[]> offers = new TreeMap<>();
     links.forEach((name, link) -> offers.put(name, link.isSilent() ? new int[0] : link.groups()));
     return offers;
+  }
+
+  List<CopyDirectory.Entry> copiesOf(int group) {
+    Source source = sources.get(group);
+    return source == null ? List.of() : source.entries();
   }
 
   boolean reachesEveryGroup() {

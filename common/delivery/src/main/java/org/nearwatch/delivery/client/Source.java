@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.delivery.CopyDirectory;
 
 /**
  * Where a gateway gets one group's results: the copies on offer, the one in use, and the reads and
@@ -123,6 +124,12 @@ final class Source {
       }
     }
     return true;
+  }
+
+  List<CopyDirectory.Entry> entries() {
+    return copies.stream()
+        .map(each -> new CopyDirectory.Entry(each.link.address, each.position()))
+        .toList();
   }
 
   boolean hasCopies() {

@@ -43,6 +43,7 @@ public final class DeliveryServer {
   private final Int2ObjectMap<ServedCopy> byGroup = new Int2ObjectLinkedOpenHashMap<>();
   private final Int2ObjectMap<ServedCopy> bySerial = new Int2ObjectOpenHashMap<>();
   private final List<GatewayTrunk> gateways = new ArrayList<>();
+  private final List<CopyObserver> observers = new ArrayList<>();
   private final ServerTally tally = new ServerTally();
   private final Slicer answers;
   private final Loop.Timer patrol;
@@ -71,12 +72,18 @@ public final class DeliveryServer {
     env.network().serve(DeliveryProtocol.SERVICE, link -> new GatewayTrunk(this, link));
   }
 
+  /** To be called before any copy is added. */
+  public void observe(CopyObserver observer) {
+    observers.add(observer);
+  }
+
   /** Offers a copy that has applied the feed through {@code position}, in place of any earlier. */
   public void add(int group, Engine engine, long position) {
     remove(group);
     ServedCopy copy = new ServedCopy(++serials, group, engine, position);
     byGroup.put(group, copy);
     bySerial.put(copy.serial, copy);
+    observers.forEach(each -> each.add(group, engine, position));
     copiesChanged();
   }
 
@@ -86,9 +93,15 @@ public final class DeliveryServer {
    */
   public void advanced(int group, long tick, long position) {
     ServedCopy copy = byGroup.get(group);
-    if (copy != null && copy.position != position) {
+    if (copy == null) {
+      return;
+    }
+    if (copy.position != position) {
       copy.advance(tick, position, loop.nowMillis());
       steps++;
+    }
+    for (CopyObserver observer : observers) {
+      observer.advanced(group, tick, position);
     }
   }
 
@@ -130,6 +143,7 @@ public final class DeliveryServer {
     ServedCopy copy = byGroup.remove(group);
     if (copy != null) {
       bySerial.remove(copy.serial);
+      observers.forEach(each -> each.remove(group));
       gateways.forEach(
           gateway -> gateway.channels().forEach(channel -> channel.forgetChanges(copy)));
       copy.requests().forEach(request -> request.gateway.forget(request));

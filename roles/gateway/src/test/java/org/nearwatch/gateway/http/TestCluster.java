@@ -288,15 +288,14 @@ final class TestCluster implements AutoCloseable {
     Map<Long, byte[]> records = new HashMap<>();
     var engine = new Engine();
     var server = new DeliveryServer(env, Bodies.inMemory(env.loop(), records::get));
+    new ChangeServer(
+        env,
+        server,
+        Bodies.inMemory(env.loop(), records::get),
+        (_, _, _, done) -> done.accept(List.of()),
+        1 << 20,
+        () -> 0);
     server.add(1, engine, bornAt);
-    var changes =
-        new ChangeServer(
-            env,
-            Bodies.inMemory(env.loop(), records::get),
-            (_, _, _, done) -> done.accept(List.of()),
-            1 << 20,
-            () -> 0);
-    changes.copies().add(1, engine, bornAt);
     FeedReader.Listener matcher =
         new FeedReader.Listener() {
           @Override
@@ -311,7 +310,6 @@ final class TestCluster implements AutoCloseable {
             }
             engine.apply(batch);
             server.advanced(1, tick.number(), tick.endPosition());
-            changes.copies().advanced(1, tick.number(), tick.endPosition());
             server.flush();
           }
 
