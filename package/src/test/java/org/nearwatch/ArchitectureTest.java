@@ -112,6 +112,26 @@ class ArchitectureTest {
         .check(CLASSES);
   }
 
+  @Test
+  void whatOnlyAClusterWithNoStoreNeedsHasOneWayIn() {
+    String storeless = ROOT + "matcher.storeless";
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(storeless, ROOT + "matcher")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage(storeless)
+        .check(CLASSES);
+    noClasses()
+        .that()
+        .resideInAPackage(storeless)
+        .and()
+        .doNotHaveSimpleName("LastCopies")
+        .should()
+        .bePublic()
+        .check(CLASSES);
+  }
+
   /** By the sources, since the modules that only test are not on this class path. */
   @Test
   void noTwoClassesHaveOneName() throws IOException {

@@ -30,7 +30,7 @@ import org.nearwatch.matcher.room.HeapShares;
 import org.nearwatch.matcher.room.RoomMeter;
 import org.nearwatch.matcher.saving.Checkpointer;
 import org.nearwatch.matcher.saving.Reclaimer;
-import org.nearwatch.matcher.storeless.Stranding;
+import org.nearwatch.matcher.storeless.LastCopies;
 import org.nearwatch.matcher.transfer.TransferServer;
 import org.nearwatch.replica.KeptFolders;
 
@@ -70,6 +70,7 @@ public final class MatcherNode implements Node {
     private final DiskMeter disk;
     private final RoomMeter room;
     private final Reclaimer reclaimer;
+    private final LastCopies lastCopies;
     private final Matching matching;
     private final Reconciler reconciler;
     private final PlanFollower plans;
@@ -100,8 +101,10 @@ public final class MatcherNode implements Node {
       copies = new Copies(storage);
       disk = new DiskMeter(env, spec, storage);
       room = new RoomMeter(heap, disk, storage, copies);
-      matching = new Matching(env, cluster, self, storage, copies, room, this::onChange);
-      reconciler = new Reconciler(env, cluster.logAddresses(), spec, storage, copies, matching);
+      lastCopies = new LastCopies(env, logs, self, storage, copies, this::plan, this::onChange);
+      matching =
+          new Matching(env, cluster, self, storage, copies, room, lastCopies, this::onChange);
+      reconciler = new Reconciler(env, logs, spec, storage, copies, matching, lastCopies);
       room.countRebuilds(reconciler.rebuilder()::weight);
       long period = Erasure.checkpointMillis(cluster.settings());
       reclaimer =
@@ -125,8 +128,8 @@ public final class MatcherNode implements Node {
           reconciler::plan,
           reclaimer,
           matching.mender());
-      new Stranding(env, cluster.logAddresses(), self, copies, reconciler::plan);
-      new TransferServer(env, storage, new Peers(self, copies, matching.mender(), reconciler));
+      new TransferServer(
+          env, storage, new Peers(self, copies, matching.mender(), reconciler, lastCopies));
       runs = new RunCheck(env, logs, storage, this::onFollowed);
       plans = new PlanFollower(env, cluster.logAddresses(), this::onPlan);
       PlanRelay.serve(env, logs);
@@ -197,6 +200,10 @@ public final class MatcherNode implements Node {
       }
     }
 
+    private Plan plan() {
+      return reconciler.plan();
+    }
+
     private void onChange() {
       reconciler.passSoon();
     }
@@ -204,6 +211,7 @@ public final class MatcherNode implements Node {
     void report(NodeStatus.Builder status) {
       storage.report(status);
       matching.report(status);
+      lastCopies.report(status);
       room.report(status);
       reclaimer.report(status);
       folders.report(status, reclaimer.isShedding() || !room.hasDiskLeft());
@@ -223,7 +231,6 @@ public final class MatcherNode implements Node {
       if (!reconciler.hasPlan()) {
         return;
       }
-      reconciler.remnants().report(status);
       reconciler.reportComing(status);
       long planPosition = reconciler.plan().position();
       List<Group> lacking = reconciler.lacking();

@@ -17,6 +17,7 @@ import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.TimeSheet;
+import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Losses;
@@ -29,6 +30,7 @@ import org.nearwatch.engine.Crew;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.engine.Picks;
 import org.nearwatch.engine.RankedMatch;
+import org.nearwatch.feed.FeedCheck;
 import org.nearwatch.feed.FeedWriter;
 import org.nearwatch.matcher.copy.Copies;
 import org.nearwatch.matcher.copy.Copy;
@@ -45,7 +47,7 @@ import org.nearwatch.matcher.refill.Refiller;
 import org.nearwatch.matcher.refill.Stock;
 import org.nearwatch.matcher.room.RoomMeter;
 import org.nearwatch.matcher.room.Unloader;
-import org.nearwatch.matcher.storeless.Revival;
+import org.nearwatch.matcher.storeless.LastCopies;
 import org.nearwatch.placement.LoadMeter;
 import org.nearwatch.routing.RouteClient;
 import org.nearwatch.routing.RouteStep;
@@ -77,6 +79,8 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   /** Engines that took less than a quarter of a tick are not worth waking other threads for. */
   private static final long CREW_NANOS = 5_000_000;
 
+  private final Env env;
+  private final List<Address> logs;
   private final Loop loop;
   private final Crew crew;
   private final BodyStore bodies;
@@ -86,7 +90,7 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   private final LongPosts longPosts;
   private final Stock stock;
   private final Supplier<Refiller> newRefiller;
-  private final Revival revival;
+  private final LastCopies lastCopies;
   private final FeedMark feedMark;
   private final Tips tips;
   private final Copies copies;
@@ -137,8 +141,11 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
       Storage storage,
       Copies copies,
       RoomMeter room,
+      LastCopies lastCopies,
       Runnable changed) {
-    this.loop = env.loop();
+    this.env = env;
+    logs = cluster.logAddresses();
+    loop = env.loop();
     crew = new Crew(loop.hands());
     sheet = new TimeSheet(loop);
     bodies = storage.bodies();
@@ -152,14 +159,13 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     bodies.limitFilesTo(room.heap().fileBytes());
     routes = new RouteClient(env, cluster, this);
     store = new StoreClient(env, STORE_PATIENCE_MILLIS);
-    mender =
-        new BodyMender(env, cluster.logAddresses(), store, self, storage, copies, this::isHeld);
+    mender = new BodyMender(env, logs, store, self, storage, copies, this::isHeld);
     longPosts = new LongPosts(room.heap().recentPostBytes());
     borrower = new Borrower(loop, store, mender, bodies, longPosts);
     stock = new Stock(loop, store, bodies, this::mayStock);
-    newRefiller = () -> new Refiller(loop, new FeedWriter(env, cluster.logAddresses()), store);
+    newRefiller = () -> new Refiller(loop, new FeedWriter(env, logs), store);
     room.countWants(() -> refiller == null ? 0 : refiller.bytes());
-    revival = new Revival(env, cluster.logAddresses(), storage, copies, changed);
+    this.lastCopies = lastCopies;
     delivery = new DeliveryServer(env, borrower, room.heap().requests());
     room.countRequests(delivery::requests);
     changes =
@@ -173,7 +179,7 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     meter = new LoadMeter(env, this, room::engineRoomBytes);
     lineage = new Lineage(loop, copies, this::start);
     unloader = new Unloader(loop, self, copies, room, this::stop);
-    new Stalls(env, cluster.logAddresses(), this::running, this::onHole);
+    new Stalls(env, logs, this::running, this::onHole);
     loop.every(REVIEW_MILLIS, this::review);
   }
 
@@ -462,9 +468,14 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   @Override
   public void onTrimmed(int group) {
     Copy copy = running(group);
-
     abandon(copy, "a router has no feed that goes on from position " + copy.position);
-    revival.onRefused(copy);
+    // Under positions that were used again, the stored bodies are wrong for every copy. Only a
+    // start, with its HistoryCheck, sorts that out.
+    FeedMark.Point seen = copy.lastStep;
+    if (seen != null) {
+      var _ = FeedCheck.orStop(env, logs, seen.position(), seen.checksum(), () -> {});
+    }
+    lastCopies.onRefused(copy);
   }
 
   private void onHole(Copy copy) {
@@ -606,7 +617,6 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
       borrower.report(status);
       stock.report(status);
     }
-    revival.report(status);
     routes.report(status);
     delivery.report(status);
     changes.report(status);

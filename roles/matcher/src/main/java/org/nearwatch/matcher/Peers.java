@@ -1,6 +1,5 @@
 package org.nearwatch.matcher;
 
-import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeSpec;
@@ -10,13 +9,13 @@ import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.matcher.copy.Copies;
 import org.nearwatch.matcher.copy.Copy;
 import org.nearwatch.matcher.disk.CopySnapshot;
-import org.nearwatch.matcher.disk.GroupCheckpoint;
 import org.nearwatch.matcher.mending.BodyMender;
-import org.nearwatch.matcher.storeless.Remnants;
+import org.nearwatch.matcher.storeless.LastCopies;
 import org.nearwatch.matcher.transfer.TransferServer;
 
 /** What this matcher tells other matchers about its copies. */
-record Peers(String self, Copies copies, BodyMender mender, Reconciler reconciler)
+record Peers(
+    String self, Copies copies, BodyMender mender, Reconciler reconciler, LastCopies lastCopies)
     implements TransferServer.Source {
 
   @Override
@@ -36,21 +35,11 @@ record Peers(String self, Copies copies, BodyMender mender, Reconciler reconcile
 
   @Override
   public void remnant(int group, long position, Consumer<@Nullable CopySnapshot> done) {
-    Remnants remnants = reconciler.remnants();
-    GroupCheckpoint found = reconciler.hasPlan() ? remnants.find(group, position) : null;
-    if (found == null) {
+    if (reconciler.hasPlan()) {
+      lastCopies.readRemnant(group, position, done);
+    } else {
       done.accept(null);
-      return;
     }
-    remnants.read(
-        found,
-        in -> Arrays.copyOfRange(in.array(), in.offset(), in.offset() + in.remaining()),
-        state -> {
-          long[] bodies = found.bodies().toArray();
-          done.accept(
-              new CopySnapshot(group, position, 0, found.point(), state, state.length, bodies));
-        },
-        () -> done.accept(null));
   }
 
   @Override

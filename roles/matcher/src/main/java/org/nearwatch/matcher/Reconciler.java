@@ -21,9 +21,7 @@ import org.nearwatch.matcher.disk.Claims;
 import org.nearwatch.matcher.disk.GroupCheckpoint;
 import org.nearwatch.matcher.disk.Storage;
 import org.nearwatch.matcher.rebuild.Rebuilder;
-import org.nearwatch.matcher.storeless.RemnantFetcher;
-import org.nearwatch.matcher.storeless.Remnants;
-import org.nearwatch.matcher.storeless.Seeds;
+import org.nearwatch.matcher.storeless.LastCopies;
 import org.nearwatch.matcher.transfer.GroupFetcher;
 import org.nearwatch.replica.Handover;
 import org.slf4j.Logger;
@@ -68,8 +66,7 @@ public final class Reconciler implements GroupFetcher.Listener, Handover.Listene
   private final Rebuilder rebuilder;
   private final Handover handover;
   private final Forebears forebears;
-  private final Remnants remnants;
-  private final Seeds seeds;
+  private final LastCopies lastCopies;
 
   private Plan plan = Plan.EMPTY;
   private boolean hasPlan;
@@ -84,7 +81,8 @@ public final class Reconciler implements GroupFetcher.Listener, Handover.Listene
       NodeSpec self,
       Storage storage,
       Copies copies,
-      Matching matching) {
+      Matching matching,
+      LastCopies lastCopies) {
     this.loop = env.loop();
     this.self = self.name();
     this.storage = storage;
@@ -95,8 +93,7 @@ public final class Reconciler implements GroupFetcher.Listener, Handover.Listene
     forebears =
         new Forebears(
             self.name(), copies, copy -> matching.isOverdue(copy) || matching.lingers(copy));
-    remnants = new Remnants(storage, copies);
-    seeds = new Seeds(remnants, new RemnantFetcher(env, logs, self.name(), storage));
+    this.lastCopies = lastCopies;
     handover = new Handover(env, self, this);
     loop.every(PASS_MILLIS, this::pass);
   }
@@ -137,10 +134,6 @@ public final class Reconciler implements GroupFetcher.Listener, Handover.Listene
 
   GroupFetcher fetcher() {
     return fetcher;
-  }
-
-  Remnants remnants() {
-    return remnants;
   }
 
   Rebuilder rebuilder() {
@@ -203,7 +196,7 @@ public final class Reconciler implements GroupFetcher.Listener, Handover.Listene
     if (plan.hasStore()) {
       copies.all().stream().filter(this::isInDoubt).forEach(this::drop);
     }
-    remnants.keep(plan, this::drop);
+    lastCopies.keepRemnants(plan, this::drop);
     forebears.needless().forEach(this::drop);
     List<Group> spares = new ArrayList<>();
     List<Copy> stored = new ArrayList<>();
@@ -360,7 +353,7 @@ public final class Reconciler implements GroupFetcher.Listener, Handover.Listene
     if (rescue == null) {
       rebuilder.ask(group, List.of());
     } else if (rebuilder.wants(group)) {
-      seeds.load(plan, group.id(), rescue, loaded -> rebuilder.ask(group, loaded));
+      lastCopies.loadSeeds(plan, group.id(), rescue, loaded -> rebuilder.ask(group, loaded));
     }
   }
 

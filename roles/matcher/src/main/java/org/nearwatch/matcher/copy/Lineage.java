@@ -4,16 +4,19 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Branch;
 import org.nearwatch.core.plan.Step;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.engine.Fates;
-import org.nearwatch.matcher.storeless.Remnants;
 
 /**
  * Turns retired copies into their heirs; one that is rebuilt has none, nor has one that was given
@@ -72,13 +75,21 @@ public final class Lineage {
 
   /** Ends the subscriptions that name any of the bodies, and notes that those alone were lost. */
   private static Engine without(Engine engine, LongSet bodies, long position) {
-    Engine.Halves halves = engine.split(key -> !Remnants.names(engine, key, bodies::contains));
+    Engine.Halves halves = engine.split(key -> !names(engine, key, bodies::contains));
     Fates fates = halves.matching().fates();
     halves
         .rest()
         .forEachSubscription(
             each -> fates.add(new Fates.Fate(each.key(), position, /* lost= */ true)));
     return halves.matching();
+  }
+
+  /** Whether the engine has a subscription, and its subscribe or a post of its result is lost. */
+  public static boolean names(Engine engine, SubscriptionKey key, LongPredicate lost) {
+    long[] posts = new long[Records.MAX_K];
+    int count = engine.result(key.position(), posts);
+    return count != Engine.UNKNOWN
+        && (lost.test(key.position()) || Arrays.stream(posts, 0, count).anyMatch(lost));
   }
 
   private void merge(Copy parent, Engine engine, int merged) {

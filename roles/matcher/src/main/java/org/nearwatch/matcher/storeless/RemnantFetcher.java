@@ -16,7 +16,7 @@ import org.nearwatch.matcher.transfer.SnapshotImport;
 import org.nearwatch.replica.Message;
 
 /** Copies the remnants of lost groups from whichever matcher has them, one at a time. */
-public final class RemnantFetcher {
+final class RemnantFetcher {
   /** One that is not to be had rests so long, and the others get their turns. */
   private static final long RETRY_MILLIS = 1000;
 
@@ -27,7 +27,7 @@ public final class RemnantFetcher {
   private final Set<Remnant> resting = new HashSet<>();
   private boolean busy;
 
-  public RemnantFetcher(Env env, List<Address> logs, String self, Storage storage) {
+  RemnantFetcher(Env env, List<Address> logs, String self, Storage storage) {
     this.env = env;
     this.logs = logs;
     this.self = self;
@@ -35,7 +35,7 @@ public final class RemnantFetcher {
   }
 
   /** Does nothing while it is busy, so ask again until {@code stored} is called. */
-  public void fetch(Plan plan, Remnant remnant, Consumer<GroupCheckpoint> stored) {
+  void fetch(Plan plan, Remnant remnant, Consumer<GroupCheckpoint> stored) {
     if (!busy && !resting.contains(remnant)) {
       busy = true;
       ArrayDeque<Address> sources = new ArrayDeque<>();

@@ -1,7 +1,6 @@
 package org.nearwatch.matcher.storeless;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,19 +14,17 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Remnant;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Plan;
-import org.nearwatch.core.record.Records;
-import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.matcher.copy.Copies;
 import org.nearwatch.matcher.copy.Copy;
+import org.nearwatch.matcher.copy.Lineage;
 import org.nearwatch.matcher.disk.GroupCheckpoint;
 import org.nearwatch.matcher.disk.Storage;
 import org.slf4j.Logger;
@@ -48,7 +45,7 @@ import org.slf4j.LoggerFactory;
  * <p>A stray stays until every group has been whole and durable somewhere, and no group counts as
  * lost before it has been read.
  */
-public final class Remnants {
+final class Remnants {
   private static final Logger LOG = LoggerFactory.getLogger(Remnants.class);
 
   private final Storage storage;
@@ -64,7 +61,7 @@ public final class Remnants {
   private Plan plan = Plan.EMPTY;
   private boolean surveying;
 
-  public Remnants(Storage storage, Copies copies) {
+  Remnants(Storage storage, Copies copies) {
     this.storage = storage;
     this.copies = copies;
   }
@@ -74,7 +71,7 @@ public final class Remnants {
    *
    * @param drop is given the copies of strays
    */
-  public void keep(Plan latest, Consumer<Copy> drop) {
+  void keep(Plan latest, Consumer<Copy> drop) {
     if (latest.losses().leaptTo() != plan.losses().leaptTo()) {
       groupsOfStrays.clear();
     }
@@ -126,7 +123,7 @@ public final class Remnants {
                 Group group = now.locate(each.key());
                 if (group != null
                     && group.bornAt() <= kept
-                    && !names(engine, each.key(), body -> body > kept)) {
+                    && !Lineage.names(engine, each.key(), body -> body > kept)) {
                   groups.add(group.id());
                 }
               });
@@ -157,7 +154,7 @@ public final class Remnants {
     return named;
   }
 
-  public @Nullable GroupCheckpoint find(int source, long position) {
+  @Nullable GroupCheckpoint find(int source, long position) {
     return storage.checkpoints().stream()
         .filter(each -> each.group() == source && each.position() == position && isOfUse(each))
         .findFirst()
@@ -188,7 +185,7 @@ public final class Remnants {
     return (copy.isSavedHalf() || leaptOver) && isOfUse(checkpoint);
   }
 
-  public void report(NodeStatus.Builder status) {
+  void report(NodeStatus.Builder status) {
     List<Remnant> all = new ArrayList<>();
     copies.all().stream()
         .filter(this::isRemnant)
@@ -210,7 +207,7 @@ public final class Remnants {
   }
 
   /** Decodes a remnant off the loop. One that proves damaged is offered no more. */
-  public <T> void read(
+  <T> void read(
       GroupCheckpoint checkpoint,
       Function<WireReader, T> decode,
       Consumer<T> done,
@@ -234,13 +231,5 @@ public final class Remnants {
           }
           failed.run();
         });
-  }
-
-  /** Whether the engine has a subscription, and its subscribe or a post of its result is lost. */
-  public static boolean names(Engine engine, SubscriptionKey key, LongPredicate lost) {
-    long[] posts = new long[Records.MAX_K];
-    int count = engine.result(key.position(), posts);
-    return count != Engine.UNKNOWN
-        && (lost.test(key.position()) || Arrays.stream(posts, 0, count).anyMatch(lost));
   }
 }

@@ -10,7 +10,6 @@ import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.record.Tick;
-import org.nearwatch.feed.FeedCheck;
 import org.nearwatch.feed.FeedReader;
 import org.nearwatch.matcher.copy.Copies;
 import org.nearwatch.matcher.copy.Copy;
@@ -27,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * writes that a forced recovery lost, or it met a hole in the feed. It keeps trying until another
  * copy has taken its place.
  */
-public final class Revival {
+final class Revival {
   private static final Logger LOG = LoggerFactory.getLogger(Revival.class);
 
   /** A try is one read of a file, or one question to the log. */
@@ -40,7 +39,7 @@ public final class Revival {
   private final Runnable changed;
   private final Set<Copy> trying = new HashSet<>();
 
-  public Revival(Env env, List<Address> logs, Storage storage, Copies copies, Runnable changed) {
+  Revival(Env env, List<Address> logs, Storage storage, Copies copies, Runnable changed) {
     this.env = env;
     this.logs = logs;
     this.storage = storage;
@@ -50,13 +49,7 @@ public final class Revival {
   }
 
   /** The copy's route has been refused, and it has stopped. */
-  public void onRefused(Copy copy) {
-    // Under positions that were used again, the stored bodies are wrong for every copy. Only a
-    // start, with its HistoryCheck, sorts that out.
-    FeedMark.Point seen = copy.lastStep;
-    if (seen != null) {
-      var _ = FeedCheck.orStop(env, logs, seen.position(), seen.checksum(), () -> {});
-    }
+  void onRefused(Copy copy) {
     // A checkpoint that becomes exact only in a history which is lost would be refused again.
     if (copy.basis.stream().allMatch(each -> each.exactAt() <= copy.position)) {
       copy.setback = copy.basis.isEmpty() ? null : Copy.Setback.REFUSED;
@@ -125,7 +118,7 @@ public final class Revival {
     }
   }
 
-  public void report(NodeStatus.Builder status) {
+  void report(NodeStatus.Builder status) {
     copies.all().stream()
         .filter(copy -> copy.setback == Copy.Setback.UNREADABLE)
         .findFirst()

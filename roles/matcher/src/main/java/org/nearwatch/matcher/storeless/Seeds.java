@@ -11,6 +11,7 @@ import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Rescue;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.engine.Engine;
+import org.nearwatch.matcher.copy.Lineage;
 import org.nearwatch.matcher.disk.GroupCheckpoint;
 import org.nearwatch.matcher.rebuild.Rebuilder;
 
@@ -19,18 +20,18 @@ import org.nearwatch.matcher.rebuild.Rebuilder;
  * Rebuilder}. It takes all the {@link Remnants} that the rescue names, so that every holder makes
  * the same group, and first fetches those that are on other matchers.
  */
-public final class Seeds {
+final class Seeds {
   private final Remnants remnants;
   private final RemnantFetcher fetcher;
   private final Set<Integer> loading = new HashSet<>();
 
-  public Seeds(Remnants remnants, RemnantFetcher fetcher) {
+  Seeds(Remnants remnants, RemnantFetcher fetcher) {
     this.remnants = remnants;
     this.fetcher = fetcher;
   }
 
   /** Ask again until {@code loaded} is called. */
-  public void load(Plan plan, int group, Rescue rescue, Consumer<List<Rebuilder.Seed>> loaded) {
+  void load(Plan plan, int group, Rescue rescue, Consumer<List<Rebuilder.Seed>> loaded) {
     List<GroupCheckpoint> checkpoints = new ArrayList<>();
     for (Remnant remnant : rescue.remnants()) {
       GroupCheckpoint found = remnants.find(remnant.source(), remnant.position());
@@ -94,7 +95,7 @@ public final class Seeds {
     private Engine sift(Engine engine, long kept) {
       Engine seed =
           engine
-              .split(key -> isWanted(key) && !Remnants.names(engine, key, body -> body > kept))
+              .split(key -> isWanted(key) && !Lineage.names(engine, key, body -> body > kept))
               .matching();
       seed.fates().keepOnly(fate -> fate.position() <= kept);
       seed.fates().noteThrough(after);

@@ -14,7 +14,7 @@ import org.nearwatch.replica.Message;
  * Asks matchers, one at a time, whether they have state of a group. It fetches a position that no
  * copy can have reached, so the answer is {@code ABSENT} or {@code LATER} and never a snapshot.
  */
-public final class StateSearch {
+final class StateSearch {
   private final Env env;
   private final int group;
   private final ArrayDeque<Address> unasked;
@@ -28,7 +28,7 @@ public final class StateSearch {
   }
 
   /** Gives true if every one of the matchers says that it has none, and false if any does not. */
-  public static void isAbsent(Env env, int group, List<Address> matchers, BooleanConsumer done) {
+  static void isAbsent(Env env, int group, List<Address> matchers, BooleanConsumer done) {
     new StateSearch(env, group, matchers, done).askNext();
   }
 

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * parent is on no matcher of the plan, and those that the log has been trimmed past all the same.
  * Such a half stays, and is still given to whoever asks.
  */
-public final class Stranding {
+final class Stranding {
   /*
    * One answer from each matcher is enough. A half is saved before it asks, so it needs the feed
    * only from the merge on. Any state that becomes the other parent later, from an ancestor or a
@@ -41,7 +41,7 @@ public final class Stranding {
   private final Supplier<Plan> plan;
   private final Set<Integer> asking = new HashSet<>();
 
-  public Stranding(Env env, List<Address> logs, String self, Copies copies, Supplier<Plan> plan) {
+  Stranding(Env env, List<Address> logs, String self, Copies copies, Supplier<Plan> plan) {
     this.env = env;
     this.logs = logs;
     this.self = self;
