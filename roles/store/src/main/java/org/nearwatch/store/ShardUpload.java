@@ -5,6 +5,7 @@ import java.util.List;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.replica.ChunkSender;
 import org.nearwatch.replica.Lender;
 import org.nearwatch.replica.Message;
 import org.nearwatch.store.index.SegmentFile;
@@ -16,11 +17,9 @@ import org.nearwatch.store.index.SegmentFile;
 final class ShardUpload implements Lender.Upload {
   private final Env env;
   private final Link link;
+  private final ChunkSender chunks;
   private final ShardCopy copy;
-  private final WireWriter head;
   private final List<SegmentFile> files;
-  private int credits = Message.WINDOW_CHUNKS;
-  private int headSent;
   private int filesSent;
   private int blocksSent;
   private boolean reading;
@@ -30,7 +29,8 @@ final class ShardUpload implements Lender.Upload {
     this.env = env;
     this.link = link;
     this.copy = copy;
-    head = checkpoint.write(new WireWriter());
+    WireWriter head = checkpoint.write(new WireWriter());
+    chunks = new ChunkSender(link, head.array(), head.size());
     files = checkpoint.image().files();
     copy.shelf.hold(files);
     link.send(Message.BEGIN.start().varint(head.size()));
@@ -39,7 +39,7 @@ final class ShardUpload implements Lender.Upload {
 
   @Override
   public void onCredit() {
-    credits = Math.min(credits + 1, Message.WINDOW_CHUNKS);
+    chunks.onCredit();
     send();
   }
 
@@ -52,12 +52,8 @@ final class ShardUpload implements Lender.Upload {
   }
 
   private void send() {
-    for (; !over && credits > 0 && headSent < head.size(); credits--) {
-      int length = Math.min(Message.CHUNK_BYTES, head.size() - headSent);
-      link.send(Message.STATE.start().raw(head.array(), headSent, length));
-      headSent += length;
-    }
-    if (over || reading || credits == 0) {
+
+    if (over || !chunks.sendState() || reading) {
       return;
     }
     if (filesSent == files.size()) {
@@ -79,8 +75,7 @@ final class ShardUpload implements Lender.Upload {
       copy.shelf.release(files);
       return;
     }
-    link.send(Message.STATE.start().raw(chunk, 0, chunk.length));
-    credits--;
+    chunks.send(Message.STATE.start().raw(chunk, 0, chunk.length));
     blocksSent += SegmentFile.CHUNK_BLOCKS;
     if (blocksSent >= file.blocks()) {
       blocksSent = 0;

@@ -14,14 +14,15 @@ import org.nearwatch.matcher.disk.CopySnapshot;
 import org.nearwatch.matcher.disk.FeedMark;
 import org.nearwatch.matcher.disk.PositionList;
 import org.nearwatch.matcher.disk.Storage;
+import org.nearwatch.replica.ChunkSender;
 import org.nearwatch.replica.Lender;
 import org.nearwatch.replica.Message;
 
 /** Sends one snapshot, a chunk for each credit. It writes nothing, so it works on a full disk. */
 final class SnapshotExport implements Lender.Upload {
   private final Link link;
+  private final ChunkSender chunks;
   private final BodyStore bodies;
-  private final CopySnapshot snapshot;
 
   /** The slow way to bodies that cannot be read in bulk. */
   private final BiConsumer<long[], Consumer<byte[] @Nullable []>> fetch;
@@ -29,8 +30,6 @@ final class SnapshotExport implements Lender.Upload {
   /** Null until they are sorted. */
   private long @Nullable [] positions;
 
-  private int credits = Message.WINDOW_CHUNKS;
-  private int stateSent;
   private int bodiesSent;
   private boolean reading;
   private boolean over;
@@ -43,7 +42,7 @@ final class SnapshotExport implements Lender.Upload {
       BiConsumer<long[], Consumer<byte[] @Nullable []>> fetch) {
     this.link = link;
     bodies = storage.bodies();
-    this.snapshot = snapshot;
+    chunks = new ChunkSender(link, snapshot.state(), snapshot.length());
     this.fetch = fetch;
     bodies.seal();
     WireWriter begin = Message.BEGIN.start().varint(snapshot.position()).varint(snapshot.length());
@@ -64,7 +63,7 @@ final class SnapshotExport implements Lender.Upload {
 
   @Override
   public void onCredit() {
-    credits = Math.min(credits + 1, Message.WINDOW_CHUNKS);
+    chunks.onCredit();
     send();
   }
 
@@ -74,14 +73,9 @@ final class SnapshotExport implements Lender.Upload {
   }
 
   private void send() {
-    while (!over && credits > 0 && stateSent < snapshot.length()) {
-      int length = Math.min(Message.CHUNK_BYTES, snapshot.length() - stateSent);
-      link.send(Message.STATE.start().raw(snapshot.state(), stateSent, length));
-      stateSent += length;
-      credits--;
-    }
+
     long[] sorted = positions;
-    if (over || credits == 0 || reading || sorted == null) {
+    if (over || !chunks.sendState() || reading || sorted == null) {
       return;
     }
     if (bodiesSent == sorted.length) {
@@ -112,8 +106,7 @@ final class SnapshotExport implements Lender.Upload {
     for (byte[] record : records) {
       chunk.varint(sorted[bodiesSent++]).bytes(record);
     }
-    link.send(chunk);
-    credits--;
+    chunks.send(chunk);
     send();
   }
 }
