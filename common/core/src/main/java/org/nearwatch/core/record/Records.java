@@ -343,13 +343,6 @@ public final class Records {
     }
   }
 
-  /**
-   * Whether the bytes are 1 to {@link #MAX_SPELLINGS} spellings of keywords, none of them empty.
-   */
-  public static boolean areKeywords(byte[] data, int from, int to) {
-    return countFields(data, from, to) <= MAX_SPELLINGS;
-  }
-
   /** How many fields the words have, or the largest int if one of them is empty. */
   public static int countFields(byte[] data, int from, int to) {
     int count = 0;
