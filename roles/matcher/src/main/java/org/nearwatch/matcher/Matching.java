@@ -4,14 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.nearwatch.changes.matcher.ChangeServer;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.NodeStatus;
@@ -26,12 +23,9 @@ import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.delivery.server.DeliveryServer;
-import org.nearwatch.engine.Crew;
 import org.nearwatch.engine.Engine;
-import org.nearwatch.engine.Picks;
 import org.nearwatch.engine.RankedMatch;
 import org.nearwatch.feed.FeedCheck;
-import org.nearwatch.feed.FeedWriter;
 import org.nearwatch.matcher.copy.Copies;
 import org.nearwatch.matcher.copy.Copy;
 import org.nearwatch.matcher.copy.Lineage;
@@ -43,8 +37,7 @@ import org.nearwatch.matcher.disk.Tips;
 import org.nearwatch.matcher.mending.BodyMender;
 import org.nearwatch.matcher.refill.Borrower;
 import org.nearwatch.matcher.refill.LongPosts;
-import org.nearwatch.matcher.refill.Refiller;
-import org.nearwatch.matcher.refill.Stock;
+import org.nearwatch.matcher.refill.Refills;
 import org.nearwatch.matcher.room.RoomMeter;
 import org.nearwatch.matcher.room.Unloader;
 import org.nearwatch.matcher.storeless.LastCopies;
@@ -71,25 +64,15 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   /** A question is put again after this long, and a reader's wait for a body begins anew. */
   private static final long STORE_PATIENCE_MILLIS = 2000;
 
-  /** What a post's term costs, and any other record, in tests of a post against a subscription. */
-  private static final int TESTS_A_TERM = 4;
-
-  private static final int TESTS_A_CHANGE = 50;
-
-  /** Engines that took less than a quarter of a tick are not worth waking other threads for. */
-  private static final long CREW_NANOS = 5_000_000;
-
   private final Env env;
   private final List<Address> logs;
   private final Loop loop;
-  private final Crew crew;
   private final BodyStore bodies;
   private final BodyMender mender;
   private final StoreClient store;
   private final Borrower borrower;
   private final LongPosts longPosts;
-  private final Stock stock;
-  private final Supplier<Refiller> newRefiller;
+  private final Refills refills;
   private final LastCopies lastCopies;
   private final FeedMark feedMark;
   private final Tips tips;
@@ -100,6 +83,7 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   private final ChangeServer changes;
   private final LoadMeter meter;
   private final TimeSheet sheet;
+  private final EngineWork work;
   private final RoomMeter room;
   private final Lineage lineage;
   private final Unloader unloader;
@@ -116,20 +100,11 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   /** The groups that the feed has retired and the plan has yet to, with the position. */
   private final Map<Integer, Long> retiredAt = new HashMap<>();
 
-  /** Null unless the cluster has a store. */
-  private @Nullable Refiller refiller;
-
   private long planPosition;
   private int shards;
   private Losses losses = Plan.EMPTY.losses();
   private BooleanSupplier shortOfDisk = () -> false;
   private LongConsumer leapt = _ -> {};
-  private long lastEngineNanos;
-  private long postsReceived;
-  private long candidates;
-  private long insertions;
-  private long removals;
-  private long probes;
   private long abandoned;
   private long withdrawn;
 
@@ -146,7 +121,6 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     this.env = env;
     logs = cluster.logAddresses();
     loop = env.loop();
-    crew = new Crew(loop.hands());
     sheet = new TimeSheet(loop);
     bodies = storage.bodies();
     feedMark = storage.feedMark();
@@ -162,9 +136,8 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     mender = new BodyMender(env, logs, store, self, storage, copies, this::isHeld);
     longPosts = new LongPosts(room.heap().recentPostBytes());
     borrower = new Borrower(loop, store, mender, bodies, longPosts);
-    stock = new Stock(loop, store, bodies, this::mayStock);
-    newRefiller = () -> new Refiller(loop, new FeedWriter(env, logs), store);
-    room.countWants(() -> refiller == null ? 0 : refiller.bytes());
+    refills = new Refills(env, logs, store, routes, bodies, this::mayStock);
+    room.countWants(refills::bytes);
     this.lastCopies = lastCopies;
     delivery = new DeliveryServer(env, borrower, room.heap().requests());
     room.countRequests(delivery::requests);
@@ -177,6 +150,8 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
             room.heap().historyBytes(),
             room::idleBytes);
     meter = new LoadMeter(env, this, room::engineRoomBytes);
+    work =
+        new EngineWork(loop, meter, sheet, group -> running(group).engine(), refills::afterApply);
     lineage = new Lineage(loop, copies, this::start);
     unloader = new Unloader(loop, self, copies, room, this::stop);
     new Stalls(env, logs, this::running, this::onHole);
@@ -193,55 +168,13 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     unloader.follow(plan);
     store.onPlan(plan);
     mender.follow(plan);
-    if (refiller == null && plan.hasStore()) {
-      refiller = newRefiller.get();
-      running().forEach(this::refill);
+    if (!refills.hasBegun() && plan.hasStore()) {
+      refills.begin(running());
     }
   }
 
-  private void refill(Copy copy) {
-    if (refiller != null) {
-      refiller.add(copy.group, copy.engine(), new Standing(copy, routes));
-      stock.add(copy.group, copy.engine(), () -> copy.durablePosition);
-    }
-  }
-
-  /** Results that wait for a fill have more need of the store. */
   private boolean mayStock() {
-    return refiller != null
-        && !refiller.hasBacklog()
-        && !isHeld()
-        && !bodies.isShedding()
-        && room.hasDiskLeft();
-  }
-
-  private void reviewWants() {
-    if (refiller != null) {
-      refiller.review();
-      stock.review();
-    }
-  }
-
-  private record Standing(Copy copy, RouteClient routes) implements Refiller.Standing {
-    @Override
-    public long position() {
-      return copy.position;
-    }
-
-    @Override
-    public boolean isServed() {
-      return copy.offered;
-    }
-
-    @Override
-    public boolean isCurrent() {
-      return routes.isCaughtUp(copy.group);
-    }
-
-    @Override
-    public boolean isSource() {
-      return routes.isSource(copy.group);
-    }
+    return !isHeld() && !bodies.isShedding() && room.hasDiskLeft();
   }
 
   /** Follows the feed from the copy's position. It is served once it has caught up. */
@@ -257,7 +190,7 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
       copy.storedAtBasis = bodies.storedBytes();
     }
     routes.open(copy.group, copy.position, copy.exactAt, engine);
-    refill(copy);
+    refills.add(copy);
     unloader.makeRoom();
     changed.run();
   }
@@ -268,10 +201,7 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
       routes.close(copy.group);
       delivery.remove(copy.group);
       meter.remove(copy.group);
-      if (refiller != null) {
-        refiller.remove(copy.group);
-        stock.remove(copy.group);
-      }
+      refills.remove(copy.group);
     }
     copy.offered = false;
     copy.engine = null;
@@ -302,29 +232,16 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     while (step.nextBatch()) {
       RecordBatch batch = step.batch();
       LongPosts.leaveToStore(batch, shards);
-      applyAll(step);
-      for (int i = batch.resumes() ? 1 : 0; i < batch.size(); i++) {
-        postsReceived += batch.kind(i) == Records.POST ? 1 : 0;
-      }
+      work.run(step);
       storeBodies(batch);
-      weigh(batch);
     }
     for (int i = 0; i < step.copies(); i++) {
       delivery.advanced(step.group(i), step.tick(), step.position());
     }
     delivery.flush();
     sheet.endBatch();
-    reviewWants();
+    refills.review();
     unloader.afterStep(records);
-  }
-
-  private void weigh(RecordBatch batch) {
-    for (int i = 0; i < batch.size(); i++) {
-      int terms = batch.firstTerm(i + 1) - batch.firstTerm(i);
-      sheet.weigh(
-          batch.position(i),
-          batch.isPostOrRemove(i) ? TESTS_A_TERM * (1L + terms) + batch.tests(i) : TESTS_A_CHANGE);
-    }
   }
 
   /** Stores the records that engines may name, once they have applied the batch. */
@@ -367,48 +284,6 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     return bodies.unwrittenBytes() > maxUnwrittenBytes || shortOfDisk.getAsBoolean();
   }
 
-  /** The processor's clock is a system call, so a step's time is shared out by the other clock. */
-  private void applyAll(RouteStep step) {
-    long[] engineNanos = new long[step.copies()];
-    long cpuNanos = -loop.cpuNanos();
-    long nanos = -loop.nowNanos();
-    crew.run(
-        step.batch(),
-        step.copies(),
-        /* alone= */ lastEngineNanos < CREW_NANOS,
-        (i, batch, picks) -> engineNanos[i] = apply(step, i, batch, step.picks(i, picks)));
-    nanos += loop.nowNanos();
-    cpuNanos += loop.cpuNanos();
-    meter.ran(cpuNanos, nanos);
-    long sum = Arrays.stream(engineNanos).sum();
-    lastEngineNanos = (long) ((double) sum * (double) cpuNanos / (double) Math.max(1, nanos));
-    double share = (double) cpuNanos / (double) Math.max(1, Math.max(nanos, sum));
-    for (int i = 0; i < step.copies(); i++) {
-      meter.charge(step.group(i), (long) (share * (double) engineNanos[i]));
-    }
-  }
-
-  /** Runs on any of the crew's threads, and returns the nanoseconds that the engine took. */
-  private long apply(RouteStep step, int index, RecordBatch batch, Picks picks) {
-    int group = step.group(index);
-    Engine engine = running(group).engine();
-    synchronized (crew) {
-      countWork(engine, -1);
-    }
-    long nanos = 0;
-    if (picks.size() > 0) {
-      nanos = -loop.nowNanos();
-      engine.apply(batch, picks);
-      nanos += loop.nowNanos();
-    }
-    synchronized (crew) {
-      countWork(engine, 1);
-      stock.afterApply(group);
-      meter.observe(group, batch, picks, step.position(), step.wallMillis());
-    }
-    return nanos;
-  }
-
   private void begin(RouteStep step, int index) {
     Copy copy = running(step.group(index));
     if (step.position() < copy.position) {
@@ -428,13 +303,6 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     tips.step(requireNonNull(copy.lastStep), reached, step.run());
     copy.lastStep = reached;
     copy.witness = copy.witness == null ? copy.lastStep : copy.witness;
-  }
-
-  private void countWork(Engine engine, int sign) {
-    probes += sign * engine.postsProbed();
-    candidates += sign * engine.candidates();
-    insertions += sign * engine.insertions();
-    removals += sign * engine.removals();
   }
 
   @Override
@@ -492,8 +360,8 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     return tips;
   }
 
-  Stock stock() {
-    return stock;
+  Refills refills() {
+    return refills;
   }
 
   BodyMender mender() {
@@ -519,7 +387,7 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
       }
       offerIfDue(copy);
     }
-    reviewWants();
+    refills.review();
   }
 
   /** A copy that has once caught up is served whenever it is exact, however far behind it is. */
@@ -600,22 +468,17 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
         .figure("copies_withdrawn_total", withdrawn)
         .figure("subscriptions", engines.stream().mapToLong(Engine::size).sum())
         .figure("engine_bytes", engines.stream().mapToLong(Engine::bytes).sum())
-        .figure("posts_received_total", postsReceived)
-        .figure("probes_total", probes)
-        .figure("candidates_total", candidates)
-        .figure("insertions_total", insertions)
-        .figure("matches_removed_total", removals)
         .figure("work_seconds_total", meter.countedWork())
         .figure("core_share", meter.core())
         .figure("expected_load", meter.expectedLoad())
         .figure("measured_load", meter.measuredLoad());
+    work.report(status);
     sheet.report(status);
     unloader.report(status);
     mender.report(status);
-    if (refiller != null) {
-      refiller.report(status);
+    if (refills.hasBegun()) {
+      refills.report(status);
       borrower.report(status);
-      stock.report(status);
     }
     routes.report(status);
     delivery.report(status);

@@ -174,7 +174,7 @@ public final class Reconciler implements GroupFetcher.Listener, Handover.Listene
             .map(copy -> new Claims.Span(copy.durablePosition, copy.position))
             .toList(),
         rebuilder.named(),
-        matching.stock().claims());
+        matching.refills().claims());
   }
 
   /** Asks for a pass, after the task that is running. */
