@@ -70,7 +70,6 @@ public final class MatcherNode implements Node {
     private final DiskMeter disk;
     private final RoomMeter room;
     private final Reclaimer reclaimer;
-    private final LastCopies lastCopies;
     private final Matching matching;
     private final Reconciler reconciler;
     private final PlanFollower plans;
@@ -101,9 +100,8 @@ public final class MatcherNode implements Node {
       copies = new Copies(storage);
       disk = new DiskMeter(env, spec, storage);
       room = new RoomMeter(heap, disk, storage, copies);
-      lastCopies = new LastCopies(env, logs, self, storage, copies, this::plan, this::onChange);
-      matching =
-          new Matching(env, cluster, self, storage, copies, room, lastCopies, this::onChange);
+      matching = new Matching(env, cluster, self, storage, copies, room, this::onChange);
+      LastCopies lastCopies = matching.lastCopies();
       reconciler = new Reconciler(env, logs, spec, storage, copies, matching, lastCopies);
       room.countRebuilds(reconciler.rebuilder()::weight);
       long period = Erasure.checkpointMillis(cluster.settings());
@@ -128,6 +126,7 @@ public final class MatcherNode implements Node {
           reconciler::plan,
           reclaimer,
           matching.mender());
+      lastCopies.watchHalves(reconciler::plan);
       new TransferServer(
           env, storage, new Peers(self, copies, matching.mender(), reconciler, lastCopies));
       runs = new RunCheck(env, logs, storage, this::onFollowed);
@@ -200,10 +199,6 @@ public final class MatcherNode implements Node {
       }
     }
 
-    private Plan plan() {
-      return reconciler.plan();
-    }
-
     private void onChange() {
       reconciler.passSoon();
     }
@@ -211,7 +206,6 @@ public final class MatcherNode implements Node {
     void report(NodeStatus.Builder status) {
       storage.report(status);
       matching.report(status);
-      lastCopies.report(status);
       room.report(status);
       reclaimer.report(status);
       folders.report(status, reclaimer.isShedding() || !room.hasDiskLeft());

@@ -116,7 +116,6 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
       Storage storage,
       Copies copies,
       RoomMeter room,
-      LastCopies lastCopies,
       Runnable changed) {
     this.env = env;
     logs = cluster.logAddresses();
@@ -138,7 +137,7 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     borrower = new Borrower(loop, store, mender, bodies, longPosts);
     refills = new Refills(env, logs, store, routes, bodies, this::mayStock);
     room.countWants(refills::bytes);
-    this.lastCopies = lastCopies;
+    lastCopies = new LastCopies(env, logs, self, storage, copies, changed);
     delivery = new DeliveryServer(env, borrower, room.heap().requests());
     room.countRequests(delivery::requests);
     changes =
@@ -364,6 +363,10 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     return refills;
   }
 
+  LastCopies lastCopies() {
+    return lastCopies;
+  }
+
   BodyMender mender() {
     return mender;
   }
@@ -480,6 +483,7 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
       refills.report(status);
       borrower.report(status);
     }
+    lastCopies.report(status);
     routes.report(status);
     delivery.report(status);
     changes.report(status);

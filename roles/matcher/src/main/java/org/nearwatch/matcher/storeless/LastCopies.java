@@ -19,22 +19,28 @@ import org.nearwatch.matcher.rebuild.Rebuilder;
 
 /** Looks after the states that do not run, but may be all that is left of their groups. */
 public final class LastCopies {
+  private final Env env;
+  private final List<Address> logs;
+  private final String self;
+  private final Copies copies;
   private final Revival revival;
   private final Remnants remnants;
   private final Seeds seeds;
 
   /** {@code changed} is run when a copy goes back to its checkpoint. */
   public LastCopies(
-      Env env,
-      List<Address> logs,
-      String self,
-      Storage storage,
-      Copies copies,
-      Supplier<Plan> plan,
-      Runnable changed) {
+      Env env, List<Address> logs, String self, Storage storage, Copies copies, Runnable changed) {
+    this.env = env;
+    this.logs = logs;
+    this.self = self;
+    this.copies = copies;
     revival = new Revival(env, logs, storage, copies, changed);
     remnants = new Remnants(storage, copies);
     seeds = new Seeds(remnants, new RemnantFetcher(env, logs, self, storage));
+  }
+
+  /** Begins to look for the other parents of the halves that are stranded here. */
+  public void watchHalves(Supplier<Plan> plan) {
     new Stranding(env, logs, self, copies, plan);
   }
 
