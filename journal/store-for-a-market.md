@@ -48,6 +48,9 @@ been widened matches every post with its word. Candidates rose from 5 to 36 mill
 Sharing a question among those with the same keywords and filters would leave a third of a crowd alone, for their prices. Sharing inside the store would still send each question to each shard. So the matcher asks once for each keyword, with the posts' attributes, and picks.
 A crowd of 20,000 that lost 1,000 posts every 5 s got 7,700 fills a second from 900 questions. A surge that is served on time shares nothing, since a tick brings each matcher too few; sharing begins by itself when a backlog does.
 
+A round was at first bounded only by its members and its questions, and a survey counted as one question whatever it brought. 8,192 searches of five keywords, sorted by neighbourhood, made a round of 320 surveys of 512 posts.
+With 350 bytes of attributes that is about 85 MB, and it ended a matcher of 128 MiB. The same searches in random order did no harm. A round now ends once its surveys may bring 2 MiB, and a survey has attributes only if a member has a `where`.
+
 ## Heaps
 
 200,000 withdrawals, with `--scale 0.005 --rate-scale 0.05` and four matchers:
