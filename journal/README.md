@@ -72,6 +72,7 @@ The rest is by subject: [the whole system](#the-whole-system),
 
 ## Backups, forced recovery and upgrades
 
+- [upgrades-in-turn](upgrades-in-turn.md): One level of formats in the plan, and a way back until it is raised.
 - [log-recover-command](log-recover-command.md): Forced recovery is a command, and no disk gives up a write.
 - [leaps-by-the-clock](leaps-by-the-clock.md): One kind of leap, and one way to know of it.
 - [runs-of-the-log](runs-of-the-log.md): Knowing a position or an id from a lost history, with no clock and no witness.
