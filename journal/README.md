@@ -158,6 +158,7 @@ The rest is by subject: [the whole system](#the-whole-system),
 - [changes-pages](changes-pages.md): Why readers of `/v1/changes` fell behind, and where a page waits.
 - [delivery-surge-wait](delivery-surge-wait.md): More loops and a shorter linger for a surge, what they cost, and fewer cache misses.
 - [delivery-cost](delivery-cost.md): The floor that `progress` sets, results as insertions, fewer wakings, and an earlier start for streams.
+- [cpu-of-one-machine](cpu-of-one-machine.md): Profiles of a surge and a light load, fewer loops, and when a loop polls.
 - [delivery-gaps-and-progress](delivery-gaps-and-progress.md): The first way of knowing where `progress` is true. **Superseded** by [delivery-cuts-and-credit](delivery-cuts-and-credit.md).
 - [delivery-crowds](delivery-crowds.md): Pacing a surge's results in rounds. **Superseded** by [delivery-cuts-and-credit](delivery-cuts-and-credit.md).
 - [delivery-lagging-groups](delivery-lagging-groups.md): Streams and reads behind a lagging group. **Superseded** by [delivery-cuts-and-credit](delivery-cuts-and-credit.md).
@@ -171,6 +172,7 @@ The rest is by subject: [the whole system](#the-whole-system),
 - [gateway-surge-bytes](gateway-surge-bytes.md): The compact form against compression.
 - [gateway-bounded-memory](gateway-bounded-memory.md): Bounding the memory of requests and slow readers.
 - [fair-shares](fair-shares.md): Charging each caller for what its writes cost, so that a flood delays nobody else.
+- [shares-without-rivals](shares-without-rivals.md): Writes that were held back for nobody, pools of connections, and pacing by the slowest copy.
 - [gateway-back-pressure](gateway-back-pressure.md): Refusing writes that the matchers cannot take. **Superseded** by [fair-shares](fair-shares.md).
 - [gateway-ids-and-tokens](gateway-ids-and-tokens.md): How subscription ids and read tokens are made.
 - [gateway-reconnect-storm](gateway-reconnect-storm.md): Ten thousand TLS handshakes at once.

@@ -80,6 +80,8 @@ Pacing by the slowest copy alone is no cure. In the simulation it kept the bulk 
 
 ## Left
 
+[A later entry](shares-without-rivals.md) deals with both items on bulk loads, and with the two known issues above.
+
 - **A bulk load beside another writer takes about a third longer.** Without keys, a loader's own connections count as such writers. A longer aim would cost the others' freshness.
 - **Fills are not charged.** The last two floods left 150,000 results waiting, and `healthy` false. A read of a sampled subscription would not measure that queue, since being read puts it first. The roster could, but a second late,
   and then a flood looks like a surge, whose fills are shared and cheap. Stores would have to bill a question to its subscribe.
