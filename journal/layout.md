@@ -42,7 +42,7 @@ I expected to delete some 300 lines. The main code grew by 57. The two directori
 A search for runs of six equal lines found 722 pairs in 1,614 files. Of those, 676 were alike only in shape, such as lists of fields. Among the largest 200, one was logic that two roles had each written: sending a state's chunks against credit, now `ChunkSender`. The copies of released
 tokenizers in the tests are meant to stay as they were.
 
-`Matching` had 613 lines and three jobs, and lost two to `EngineWork` and `Refills`. `RaftConsensus` is as long, and stays, since it is one state machine.
+`Matching` had 613 lines and three jobs, and lost two to `EngineWork` and `RefillWiring`. `RaftConsensus` is as long, and stays, since it is one state machine.
 
 ## What went wrong
 

@@ -37,7 +37,7 @@ import org.nearwatch.matcher.disk.Tips;
 import org.nearwatch.matcher.mending.BodyMender;
 import org.nearwatch.matcher.refill.Borrower;
 import org.nearwatch.matcher.refill.LongPosts;
-import org.nearwatch.matcher.refill.Refills;
+import org.nearwatch.matcher.refill.RefillWiring;
 import org.nearwatch.matcher.room.RoomMeter;
 import org.nearwatch.matcher.room.Unloader;
 import org.nearwatch.matcher.storeless.LastCopies;
@@ -72,7 +72,7 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   private final StoreClient store;
   private final Borrower borrower;
   private final LongPosts longPosts;
-  private final Refills refills;
+  private final RefillWiring refills;
   private final LastCopies lastCopies;
   private final FeedMark feedMark;
   private final Tips tips;
@@ -135,7 +135,7 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     mender = new BodyMender(env, logs, store, self, storage, copies, this::isHeld);
     longPosts = new LongPosts(room.heap().recentPostBytes());
     borrower = new Borrower(loop, store, mender, bodies, longPosts);
-    refills = new Refills(env, logs, store, routes, bodies, this::mayStock);
+    refills = new RefillWiring(env, logs, store, routes, bodies, this::mayStock);
     room.countWants(refills::bytes);
     lastCopies = new LastCopies(env, logs, self, storage, copies, changed);
     delivery = new DeliveryServer(env, borrower, room.heap().requests());
@@ -359,7 +359,7 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     return tips;
   }
 
-  Refills refills() {
+  RefillWiring refills() {
     return refills;
   }
 

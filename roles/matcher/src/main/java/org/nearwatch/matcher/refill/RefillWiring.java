@@ -18,7 +18,7 @@ import org.nearwatch.storage.StoreClient;
 /**
  * Joins the running copies to the {@link Refiller} and the {@link Stock}, once there is a store.
  */
-public final class Refills {
+public final class RefillWiring {
   private final Env env;
   private final List<Address> logs;
   private final StoreClient store;
@@ -28,7 +28,7 @@ public final class Refills {
   /** Null unless the cluster has a store. */
   private @Nullable Refiller refiller;
 
-  public Refills(
+  public RefillWiring(
       Env env,
       List<Address> logs,
       StoreClient store,
