@@ -172,7 +172,9 @@ public final class Reclaimer {
     if (reconciler.plan().hasStore() && loop.nowMillis() >= eraseAtMillis) {
       thoroughness = Thoroughness.ERASING;
       eraseAtMillis = loop.nowMillis() + erasure.rewriteMillis();
-      // What a dropped copy left in memory could otherwise be written at any later time.
+    }
+    if (reconciler.plan().hasStore()) {
+      // The stock, and what a dropped copy left, could otherwise stay in memory for any time.
       storage.bodies().seal();
     }
     storage.compact(
