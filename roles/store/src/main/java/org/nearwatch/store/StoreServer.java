@@ -205,7 +205,7 @@ final class StoreServer implements LinkHandler {
     }
 
     private void advance() {
-      while (running.size() < width && !queued.isEmpty()) {
+      while (!queued.isEmpty() && running.size() < widthFor(queued.element())) {
         Ask ask = queued.remove().ask();
         ShardCopy copy = copyFor(ask);
         if (copy == null
@@ -214,6 +214,11 @@ final class StoreServer implements LinkHandler {
           refuse(ask);
         }
       }
+    }
+
+    /** A backlog leaves threads for the prompt, and cores for the feed. */
+    private int widthFor(Turn turn) {
+      return turn.mayWait() ? Math.ceilDiv(width, 2) : width;
     }
 
     private void beginTurn(Ask ask, ShardCopy copy, Contents contents) {
