@@ -4,12 +4,14 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -105,6 +107,9 @@ final class LocalCluster implements AutoCloseable {
   private void stop() {
     process.toHandle().destroy();
     process.onExit().join();
+    // The nodes' files may take many gigabytes, which the next run would lack.
+    deleteIfTemporary(
+        file -> !file.equals(directory) && !file.startsWith(directory.resolve("logs")));
   }
 
   @Override
@@ -113,13 +118,19 @@ final class LocalCluster implements AutoCloseable {
     Runtime.getRuntime().removeShutdownHook(stopOnExit);
   }
 
-  /** Deletes the stopped cluster's data, if it is in a temporary directory. */
-  void discard() throws IOException {
+  /** Deletes the stopped cluster's logs, if they are in a temporary directory. */
+  void discard() {
+    deleteIfTemporary(_ -> true);
+  }
+
+  private void deleteIfTemporary(Predicate<Path> chosen) {
     if (temporary) {
       try (Stream<Path> files = Files.walk(directory)) {
-        for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+        for (Path file : files.filter(chosen).sorted(Comparator.reverseOrder()).toList()) {
           Files.delete(file);
         }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
       }
     }
   }

@@ -68,8 +68,7 @@ public final class Refiller {
   private final StoreClient store;
   private final SortedMap<Integer, Needs> byGroup = new TreeMap<>();
 
-  private final Lane awaited =
-      new Lane(List.of(Urgency.SHORT_AND_WATCHED, Urgency.WATCHED), false);
+  private final Lane awaited = new Lane(List.of(Urgency.SHORT_AND_WATCHED, Urgency.WATCHED), false);
   private final Lane urgent = new Lane(List.of(Urgency.SHORT), false);
   private final Lane routine = new Lane(List.of(Urgency.ROUTINE), true);
 
