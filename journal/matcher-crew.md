@@ -12,4 +12,9 @@ Engines had three things in common. Each thread now has its own picks, and a twi
 
 A step is shared only if the last one's engines took 5 ms, so a light load wakes no thread. A node with one core, and the simulation, have none. The planner is still told the loop's own time, since that is what fills up.
 
-**Measured** only in a small `catalogue` on busy cores: the other threads did 47% of the engines' work, and no checked result was wrong. The gain in waits, and the cost in processor time, have not been measured.
+**Measured** in one run each of `bench --shape catalogue --seed 7 --scale 0.008 --rate-scale 0.5 --matchers 4 --settle 12 --measure 20`, on 16 cores. Both passed the gate.
+
+| threads | p50, ms | p99 | a read's p99 | matchers' CPU seconds | 429s while loading |
+|---|--:|--:|--:|--:|--:|
+| 1 | 44 | 131 | 113 | 55.6 | 40 |
+| 3 | 40 | 105 | 59 | 55.0 | 1 |
