@@ -77,3 +77,19 @@ writes resumed after 2.57 to 2.84 s in eight tries. They now do after 1.09 to 1.
 
 **A retry at the end of a Raft log counted as a write that a recovered log lacks**, so the node waited for an operator. Only the state machine can tell a retry, so the node now applies those entries to its own state and throws the result away (`Rehearsal`). A search of the key files would have
 missed a retry whose first try is not checkpointed yet, which is the usual one. A *new* write that was never committed still holds the node. Its disk is the same as if the lost node had acknowledged that write with it.
+
+## Two machines lost with their disks
+
+Each row is one run with a store, with all nodes and clients on three cores. Neither lost anything or gave a wrong result.
+
+| Run | Longest wait of a write | Every result is back |
+|---|---|---|
+| A market of 20,000 subscriptions and 600 posts a second, on five machines. The leader survived, and the groups that lost both copies happened to be empty | 0.7 s | Streams in 1.9 s, and those groups in 13 s |
+| `TwoMachinesIT`, which takes the leader, a planner, and both copies of groups that are in use | at most 3.7 s | Within 34 s, of which 22 passed before the rebuild began |
+
+The first was healthy 56 s after its ten nodes had started again on empty disks. The test had that step too, and passed, but took 183 s against 119.
+
+```
+LOGS=5 STORES=4 GATEWAYS=3 ROUTERS=3 MATCHERS=5 HEAP=512m AWAY=65 bin/lose-machines DIR wipe 2 "0-2 0-2 0-2 0-2 0-2" 0-2 \
+  --shape market --scale 0.0005 --rate-scale 0.01 --surge 0 --settle 30 --measure 80
+```
