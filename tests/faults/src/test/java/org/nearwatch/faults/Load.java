@@ -29,11 +29,15 @@ final class Load implements AutoCloseable {
   final LongSupplier changesProgress;
 
   Load(Cluster cluster) throws Exception {
+    this(cluster, POSTS_PER_SECOND, SURGE);
+  }
+
+  Load(Cluster cluster, int postsPerSecond, int surge) throws Exception {
     gateways = cluster.connect();
     recorder = new Recorder(gateways, SEED);
     history = recorder.history();
     changesProgress = recorder.followChanges(PARTS, 0);
-    recorder.start(POSTS_PER_SECOND, SURGE);
+    recorder.start(postsPerSecond, surge);
   }
 
   /** Waits until writes and default reads that began from now on have been served. */

@@ -27,7 +27,11 @@ final class Programs {
   private Programs() {}
 
   static ProcessBuilder nearwatch(List<String> arguments) {
-    List<String> command = new ArrayList<>(List.of(HOME.resolve("bin/nearwatch").toString()));
+    return nearwatch(HOME, arguments);
+  }
+
+  static ProcessBuilder nearwatch(Path home, List<String> arguments) {
+    List<String> command = new ArrayList<>(List.of(home.resolve("bin/nearwatch").toString()));
     command.addAll(arguments);
     var builder = new ProcessBuilder(command).redirectErrorStream(true);
     builder.environment().keySet().removeIf(name -> name.startsWith("NEARWATCH_"));

@@ -73,6 +73,16 @@ class FinalizeTest extends FourMatchers {
   }
 
   @Test
+  void noUpgradeIsLeftOnceAllHaveGoneBack() {
+    beginAndRollAll();
+    ALL.forEach(name -> roll(name, OLD));
+
+    assertThat(gateway.view().upgrade().warning()).isEmpty();
+    assertThat(stopped).isEmpty();
+    assertServes();
+  }
+
+  @Test
   void aGatewayWithNoRosterYetDoesNotCallTheUpgradeDone() {
     beginWith(OLD);
     restart("gateway", NEW);

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** One node of the {@code cluster.json} that {@code nearwatch up} wrote, and its process. */
 public class LocalNode {
@@ -41,8 +42,13 @@ public class LocalNode {
   }
 
   public Process start() throws IOException {
+    return start(UnaryOperator.identity());
+  }
+
+  /** Starts it with each word of its command rewritten. */
+  public Process start(UnaryOperator<String> rewrite) throws IOException {
     Process started =
-        new ProcessBuilder(command)
+        new ProcessBuilder(command.stream().map(rewrite).toList())
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
             .start();
