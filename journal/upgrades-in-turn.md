@@ -53,6 +53,6 @@ have been simpler, but both releases would then have had its reader, and the old
 Its first form restarted every node three times at 200 posts a second. It passed, in 518 s on three cores of a busy machine,
 with 475,839 checks of results and none failed. Restarting one node of each role takes 35 to 40 s there, most of it in
 starting JVMs. Seven such restarts at 60 posts a second took 444 s, and five, with smaller surges, 377 s. A minute of that was
-the recorder reading its posts back one at a time.
+the recorder reading its posts back one at a time. With that done side by side, it took 392 s on two cores.
 
 Ratis's own messages are outside all this, and the test has the same Ratis on both sides.

@@ -148,7 +148,8 @@ class UpgradeIT {
   }
 
   private void assertOldNodesAreRefused() throws Exception {
-    List<NodeProcess> nodes = Stream.of("log-2", "matcher-2", "store-2").map(cluster::node).toList();
+    List<NodeProcess> nodes =
+        Stream.of("log-2", "matcher-2", "store-2").map(cluster::node).toList();
     stop(nodes);
     for (NodeProcess node : nodes) {
       Map<Path, String> before = stamps(node.dir);

@@ -4,12 +4,19 @@ import static java.util.stream.Collectors.toSet;
 
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.nearwatch.faults.history.ClientWrite;
 import org.nearwatch.faults.history.RunHistory;
 
 /** The clients whose posts leave again. */
 record Trader(Inventor inventor, RecordingWriter writer, RecordingReader reader) {
+  /** Each look-up waits for a tick of the log, so thousands in turn would take a minute. */
+  private static final int READERS = 16;
+
   /** Some are repeated later, when their ids may have other posts. */
   void edit(int lines) throws InterruptedException {
     List<ClientWrite> edits = Stream.generate(inventor::edit).limit(lines).toList();
@@ -42,14 +49,26 @@ record Trader(Inventor inventor, RecordingWriter writer, RecordingReader reader)
             .map(ClientWrite.Put::post)
             .collect(toSet());
     Set<String> ids = puts.stream().map(put -> put.post().id()).collect(toSet());
-    for (String id : ids) {
-      RunHistory.Lookup found;
-      while ((found = reader.lookUp(id)) == null || expiring.contains(found.post())) {
-        Thread.sleep(200);
+    List<Callable<String>> reads =
+        ids.stream().<Callable<String>>map(id -> () -> readUntilSettled(id, expiring)).toList();
+    try (var readers = Executors.newFixedThreadPool(READERS)) {
+      for (Future<String> read : readers.invokeAll(reads)) {
+        read.get();
       }
+    } catch (ExecutionException e) {
+      throw new IllegalStateException(e.getCause());
     }
     if (!ids.isEmpty()) {
       reader.readRemovals(ids);
     }
+  }
+
+  private String readUntilSettled(String id, Set<ClientWrite.Post> expiring)
+      throws InterruptedException {
+    RunHistory.Lookup found;
+    while ((found = reader.lookUp(id)) == null || expiring.contains(found.post())) {
+      Thread.sleep(200);
+    }
+    return id;
   }
 }
