@@ -15,3 +15,7 @@ Then I put the new matchers at the wrong addresses, and lost a second load. The 
 
 The full cluster showed a bug. With every matcher at 86% of its room, the planner moved the same groups round, several times a minute. Room follows the free disk space, which wavers, and the score is steep there.
 A nearly full receiver now counts as 3% fuller. On twelve make-believe matchers that took the moves in 100 s from about 75 to 1 (`BalanceTest`).
+
+## A second question
+
+Once it is loaded, the same cluster can say **what a lost machine costs with a store of this size**: a matchers' machine in the middle of a surge, and then a store node, which must open 25 million posts again.
