@@ -37,8 +37,8 @@ final class Scheduler {
   /** Until when some stream waits for a group to move. */
   private long awaitedMillis = Long.MIN_VALUE;
 
-  /** Results do not wake the thread, which looks for them at each time on the grid. */
-  private boolean polls;
+  /** While an alarm takes up what waited in the inbox: when that came, on average. */
+  private long polledMillis = Long.MAX_VALUE;
 
   private boolean framesAreMany;
 
@@ -73,8 +73,7 @@ final class Scheduler {
 
   /** Decides which frames are worth waking the thread for. */
   void reviewWaking() {
-    polls = starting == 0 && framesAreMany;
-    if (polls) {
+    if (starting == 0 && framesAreMany) {
       inbox.wakeFor(Inbox.News.LINK);
       tasksAt(onGrid(nowMillis() + 1));
     } else {
@@ -83,9 +82,9 @@ final class Scheduler {
     }
   }
 
-  /** When news that the thread finds now may have come. */
+  /** When news that the thread finds now came, so that its wait counts towards the linger. */
   long arrivalMillis() {
-    return nowMillis() - (polls ? ALARM_MILLIS : 0);
+    return Math.min(nowMillis(), polledMillis);
   }
 
   long nowMillis() {
@@ -153,7 +152,9 @@ final class Scheduler {
   }
 
   private void ring(long millis) {
+    polledMillis = millis - ALARM_MILLIS / 2;
     inbox.drain();
+    polledMillis = Long.MAX_VALUE;
     alarms.remove(millis).forEach(Runnable::run);
   }
 
