@@ -181,7 +181,7 @@ public final class WatchStream {
   /** The position through which it has sent all that its copies have told, or should have. */
   long reviewServed() {
     boolean writable = sink.isWritable();
-    if (writable) {
+    if (writable && !onlyAwaitsFirstAnswers()) {
       wakeAfterLastWrite();
     }
     if (!writable || position > directory.highest()) {
@@ -469,6 +469,15 @@ public final class WatchStream {
   /** What it takes of the gateway's limit on watches. */
   private int places() {
     return live + (watches.length - live) / ENDED_A_PLACE;
+  }
+
+  /** Whether a turn can do nothing until an answer comes, which wakes the stream. */
+  private boolean onlyAwaitsFirstAnswers() {
+    return unanswered.exactThrough() == 0
+        && started == watches.length
+        && asleep.isEmpty()
+        && slots.isEmpty()
+        && !slots.standsAtCut();
   }
 
   private boolean hasEveryAnswer() {
