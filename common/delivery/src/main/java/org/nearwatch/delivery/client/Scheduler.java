@@ -71,9 +71,12 @@ final class Scheduler {
     framesAreMany = frames * ALARM_MILLIS >= 2 * millis;
   }
 
-  /** Decides which frames are worth waking the thread for. */
+  /**
+   * Decides which frames are worth waking the thread for. Results are left for the next alarm only
+   * if they would linger until then anyway.
+   */
   void reviewWaking() {
-    if (starting == 0 && framesAreMany) {
+    if (starting == 0 && framesAreMany && linger.millis() >= ALARM_MILLIS) {
       inbox.wakeFor(Inbox.News.LINK);
       tasksAt(onGrid(nowMillis() + 1));
     } else {
