@@ -20,11 +20,12 @@ record MachineShares(List<Role> sharers, long memoryMib, int cores) {
   /**
    * What a node sizes its threads by: twice its even share, since nodes are seldom busy together. A
    * gateway gets two loops and its own, as it must take on a lost gateway's clients at once. A
-   * surge falls on the gateways' loops, so together they count on half of the machine.
+   * surge falls on the gateways' loops, so together they count on a third of the machine, or on
+   * half where a store makes their writes and results dearer.
    */
   int cores(Role role) {
-    int least =
-        role == Role.GATEWAY ? Math.max(3, cores / 2 / Collections.frequency(sharers, role)) : 1;
+    int all = cores / (sharers.contains(Role.STORE) ? 2 : 3);
+    int least = role == Role.GATEWAY ? Math.max(3, all / Collections.frequency(sharers, role)) : 1;
     return Math.min(cores, Math.max(least, 2 * cores / sharers.size()));
   }
 

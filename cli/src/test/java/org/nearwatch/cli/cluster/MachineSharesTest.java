@@ -6,6 +6,7 @@ import static org.nearwatch.core.cluster.Role.LOG;
 import static org.nearwatch.core.cluster.Role.MATCHER;
 import static org.nearwatch.core.cluster.Role.PLANNER;
 import static org.nearwatch.core.cluster.Role.ROUTER;
+import static org.nearwatch.core.cluster.Role.STORE;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -25,12 +26,14 @@ class MachineSharesTest {
   }
 
   @Test
-  void theGatewaysOfALargeMachineCountOnHalfOfItHoweverManyNodesItHas() {
+  void theGatewaysOfALargeMachineCountOnAThirdOfItOrWithAStoreOnHalf() {
     var roles = new ArrayList<>(Collections.nCopies(15, MATCHER));
     roles.addAll(List.of(GATEWAY, GATEWAY));
     var machine = new MachineShares(roles, 128 << 10, 32);
-    assertThat(machine.cores(GATEWAY)).isEqualTo(8);
+    assertThat(machine.cores(GATEWAY)).isEqualTo(5);
     assertThat(machine.cores(MATCHER)).isEqualTo(3);
+    roles.add(STORE);
+    assertThat(new MachineShares(roles, 128 << 10, 32).cores(GATEWAY)).isEqualTo(8);
   }
 
   @Test
