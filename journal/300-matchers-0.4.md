@@ -29,3 +29,7 @@ So the finer grain tripled the moves and bought nothing. On 100 make-believe mat
 **The refusals came in the 75 s after loading,** when posts rose from 8,000 to 60,000 a second at once. Fan-out was then 60 to 97, so the routers had to send over 1.3 GB a second through their tunnels, and fell behind.
 That feeds itself: a newcomer is open to all posts until its matcher has come to it and sent a box. When they had caught up, fan-out fell from 84 to 33 in ten seconds.
 A settled router spent 41% of its time on narrowings, 24% on writing and sending messages, and 11% on routing. Only the last two fall with more routers.
+
+## The question of a second run
+
+**Do the two fixes hold on real machines?** Fair shares no longer hold a lone writer for one late group, and speeds count less, but both are shown only in simulations, and the last such proof was wrong. The cluster is the same, with 20 routers for the young subscriptions' fan-out.
