@@ -65,3 +65,17 @@ Both have 320,000 subscriptions on four matchers, and 5,000 listings a second.
 | Matchers' disk for a copy | 1.9 KB, after a minute | 0.42 KB |
 
 The target was a third of the bytes. But each listing now has a remove, which repeats its words; see [bodies in the store](bodies-in-the-store.md).
+
+## At the size for one machine
+
+One run each on 32 idle cores, with `--seed 11`. "Before" is ae4a2a70. "After" has all of the above, and other changes too, among them those to fair shares. Times are ms.
+
+| | before | after |
+|---|--:|--:|
+| `--shape market --stock-rate 85000 --settle 10 --measure 30 --surge-at 22`: p99, max | 6,427; 16,037; gate failed | 4,373; 6,671; passed |
+| `--shape catalogue --routers 3 --settle 12 --measure 15`: p99, max | 230; 527; passed | 166; 263; passed |
+| `--shape market --stock-rate 95000 --settle 12 --measure 8 --surge 0 --dealer-posts 200000 --dealer-leaves-at 15`: the heap's max, bystanders' p99 | 3,564; 1,527; passed | 3,552; 3,829; **gate failed**, for 429s |
+
+Before the surge, each measured second's p99 was 121 to 181. In it, most of the wait is now for acknowledgements, whose p99 was 3,953.
+
+**The last run is unexplained.** It fell over 1 s behind nine seconds before the heap, while its nodes used less processor time than in the run before. The first row's run of the same build was on time in those seconds. So the small heap's gain is not confirmed at this size.
