@@ -15,6 +15,7 @@ import org.nearwatch.core.plan.Branch;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.log.ModelConsensus;
+import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimDisk;
 
 /** A folder of a lost history returns when the log has trimmed all that could be compared. */
@@ -214,6 +215,46 @@ class TrimmedHistoryTest {
     cutFrom(cluster, "r1", "r2");
 
     assertThatCode(() -> cluster.world.runFor(15_000)).doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aMatcherThatFreezesAfterAFetchGoesOnIfItsSourceHadHeardOfTheElection(long seed) {
+    BackEnd cluster = fetchAfterAnElectionAndFreezeUntilATrim(seed, List.of());
+
+    assertThatCode(() -> cluster.world.runFor(15_000)).doesNotThrowAnyException();
+  }
+
+  /** Cutting the sources from the log prolongs the 300 ms in which they have not heard. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  @KnownBug(
+      value = "a snapshot names the last run that its source has heard of, not its last tick's",
+      failsWith = "the log has had a new leader, and no longer has the feed")
+  void aMatcherThatFreezesAfterAFetchGoesOnThoughItsSourceHadNotHeardOfTheElection(long seed) {
+    BackEnd cluster = fetchAfterAnElectionAndFreezeUntilATrim(seed, HOLDERS);
+
+    assertThatCode(() -> cluster.world.runFor(15_000)).doesNotThrowAnyException();
+  }
+
+  private static BackEnd fetchAfterAnElectionAndFreezeUntilATrim(long seed, List<String> unaware) {
+    BackEnd cluster = atRest(seed);
+    cutFrom(cluster, "r1", "r2");
+    cluster.node("m3").setPaused(true);
+    cluster.change(new Step.AddCopy(1, "m3", "test"));
+    rest(cluster);
+    unaware.forEach(cluster::cutFromLog);
+    new Images(cluster, List.of()).putBack();
+    post(cluster);
+    cluster.node("m3").setPaused(false);
+    cluster.await("the fetch", () -> cluster.figure("m3", "copies_fetched_total") > 0);
+    cluster.node("m3").setPaused(true);
+
+    cluster.world.network().heal();
+    cutFrom(cluster, "r1", "r2");
+    dropAndTrim(cluster);
+    cluster.node("m3").setPaused(false);
+    return cluster;
   }
 
   /** The log still has the run that the lost ticks name, but it ends before them. */

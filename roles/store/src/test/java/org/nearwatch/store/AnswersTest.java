@@ -22,6 +22,8 @@ import org.nearwatch.storage.Question;
 import org.nearwatch.storage.Sharding;
 import org.nearwatch.storage.Stored;
 import org.nearwatch.storage.StoredMatch;
+import org.nearwatch.testkit.KnownBug;
+import org.nearwatch.testkit.SimDisk;
 
 class AnswersTest {
   @Test
@@ -115,6 +117,46 @@ class AnswersTest {
     Rig.Heard<SortedMap<Long, byte[]>> bodies =
         rig.call(reply -> rig.client.bodies(shard, positions, 0, reply));
     assertThat(bodies.answer.get(position)).isEqualTo(post.record());
+  }
+
+  @Test
+  @KnownBug(
+      value = "on a full link, the store reads all of an ask's bodies before it refuses the ask",
+      failsWith = "[bytes read for the refused ask]")
+  void bodiesThatAFullLinkHasNoRoomForAreNotRead() {
+    Rig rig = Rig.trimmed("a");
+    int postBytes = 20_000;
+    byte[] id = {'x'};
+    byte[] body =
+        new WireWriter().u8(Records.BODY_HAS_ID).bytes(id).bytes(new byte[postBytes]).toBytes();
+    Write post = new Write(Records.post(0, 0, "oboe".getBytes(UTF_8), body), null);
+    long[] positions =
+        LongStream.generate(() -> rig.log.append(List.of(post)).getFirst().position())
+            .limit(20)
+            .toArray();
+    rig.trimPast(positions[positions.length - 1]);
+    assertThat(rig.answers()).isTrue();
+    rig.world.network().setWritableBytes(postBytes);
+    rig.world.network().delayOneWay(rig.stores.get("s0").address(), Rig.USER, 100);
+    int shard = Sharding.ofId(id, Rig.SHARDS);
+    Runnable ask = () -> rig.client.bodies(shard, positions, 0, new Rig.Heard<>());
+
+    assertThat(bytesRead(rig, ask, "asks_answered_total"))
+        .as("bytes read for the ask that fills the link")
+        .isGreaterThan((long) positions.length * postBytes);
+    assertThat(bytesRead(rig, ask, "asks_refused_total"))
+        .as("bytes read for the refused ask")
+        .isLessThan(3L * postBytes);
+  }
+
+  /** From the disk of s0, until one of its figures rises. */
+  private static long bytesRead(Rig rig, Runnable ask, String figure) {
+    SimDisk disk = rig.machine("s0").disk();
+    long before = disk.readBytes();
+    double count = rig.figure("s0", figure);
+    ask.run();
+    rig.world.await(figure, 50, () -> rig.figure("s0", figure) > count);
+    return disk.readBytes() - before;
   }
 
   @ParameterizedTest

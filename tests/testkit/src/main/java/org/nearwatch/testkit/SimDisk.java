@@ -48,6 +48,7 @@ public final class SimDisk implements Disk {
   private boolean losesOutOfOrder;
   private @Nullable Runnable crash;
   private int changesBeforeCrash;
+  private long readBytes;
 
   public void setCapacityBytes(long bytes) {
     capacityBytes = bytes;
@@ -109,6 +110,11 @@ public final class SimDisk implements Disk {
     if (crash != null && --changesBeforeCrash < 0) {
       throw new Interruption(crash);
     }
+  }
+
+  /** All that has been read from its files. */
+  public long readBytes() {
+    return readBytes;
   }
 
   public long usedBytes() {
@@ -262,6 +268,7 @@ public final class SimDisk implements Disk {
         throw new IOException("Input/output error");
       }
       System.arraycopy(data, (int) offset, into, from, length);
+      readBytes += length;
     }
 
     @Override

@@ -16,6 +16,7 @@ import org.nearwatch.feed.Outcome.Status;
 import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.share.Pipeline.Copy;
 import org.nearwatch.gateway.share.Pipeline.Poster;
+import org.nearwatch.testkit.KnownBug;
 
 class FairShareTest {
   private final List<Outcome> outcomes = new ArrayList<>();
@@ -80,6 +81,34 @@ class FairShareTest {
     assertThat(flood.refused).isPositive();
     assertThat(other.refused).isZero();
     assertThat(other.worstMillis).isLessThan(2000);
+  }
+
+  @Test
+  @KnownBug(
+      value = "without keys, a flood of short posts at first delays others by seconds",
+      failsWith = "[the other's delay after 8 s]")
+  void withoutKeysAFloodOfShortPostsIsMetWithinEightSeconds() {
+    assertThat(delayBesideAFloodOfShortPosts(8)).as("the other's delay after 8 s").isLessThan(2000);
+  }
+
+  @Test
+  @KnownBug(
+      value = "without keys, a flood of short posts counts as a bulk load, whose lag others share",
+      failsWith = "[the other's delay once settled]")
+  void withoutKeysAFloodOfShortPostsDelaysNobody() {
+    assertThat(delayBesideAFloodOfShortPosts(20))
+        .as("the other's delay once settled")
+        .isLessThan(300);
+  }
+
+  private long delayBesideAFloodOfShortPosts(int afterSeconds) {
+    Poster other = pipeline.poster(60, 0.015).withoutKey().steadily(1000);
+    pipeline.poster(60, 0.1).withoutKey().greedily(64, 1000);
+    pipeline.run(afterSeconds);
+    other.forget();
+    pipeline.run(20);
+    assertThat(other.refused).isZero();
+    return other.worstMillis;
   }
 
   /** The surge takes 90% of the matcher's time, and the way through the log is slow as well. */
@@ -248,15 +277,47 @@ class FairShareTest {
   }
 
   /** 800 posts a second for a matcher of 200. */
+  private Poster unbilledLoad() {
+    pipeline.billsShowTheLoad = false;
+    return pipeline.poster(60, 5).steadily(800);
+  }
+
   @Test
   void aLoadThatNoBillShowsIsUnderFifteenSecondsBehind() {
-    pipeline.billsShowTheLoad = false;
-    Poster posts = pipeline.poster(60, 5).steadily(800);
+    Poster posts = unbilledLoad();
     pipeline.run(300);
     posts.forget();
     pipeline.run(100);
     assertThat(posts.worstLagMillis).isLessThan(15_000);
     assertThat(posts.usedMillis).isGreaterThan(0.75 * 100_000);
+  }
+
+  @Test
+  @KnownBug(
+      value = "a load that no bill shows is far behind before it is slowed enough",
+      failsWith = "[the first peak]")
+  void aLoadThatNoBillShowsIsUnderFifteenSecondsBehindFromItsStart() {
+    Poster posts = unbilledLoad();
+    pipeline.run(300);
+    assertThat(posts.worstLagMillis).as("no worse than is known").isLessThan(45_000);
+    assertThat(posts.worstLagMillis).as("the first peak").isLessThan(15_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @KnownBug(
+      value = "small requests of dear posts settle farther behind through two gateways than one",
+      failsWith = "[the lag once settled]")
+  void postsThatAreMatchedByHundredsASecondAreSlowedToThatByTwoGateways(boolean billed) {
+    pipeline = new Pipeline(2);
+    pipeline.billsShowTheLoad = billed;
+    Poster posts = pipeline.poster(60, 5).steadily(800);
+    pipeline.run(300);
+    posts.forget();
+    pipeline.run(100);
+    assertThat(posts.usedMillis).isGreaterThan(0.75 * 100_000);
+    assertThat(posts.worstLagMillis).as("no worse than is known").isLessThan(30_000);
+    assertThat(posts.worstLagMillis).as("the lag once settled").isLessThan(15_000);
   }
 
   /** The copies match 280,000 and 140,000 writes a second. */
