@@ -33,3 +33,19 @@ A settled router spent 41% of its time on narrowings, 24% on writing and sending
 ## The question of a second run
 
 **Do the two fixes hold on real machines?** Fair shares no longer hold a lone writer for one late group, and speeds count less, but both are shown only in simulations, and the last such proof was wrong. The cluster is the same, with 20 routers for the young subscriptions' fan-out.
+
+It had commit 1c57325f and seed 83 (`reports/300-matchers-0.4-second`). The load began 25 s late, and so with almost no ramp.
+
+| | first run | second run |
+|---|--:|--:|
+| freshness p50; p99; max, ms | 194; 883; 1,566 | 156; 359; 1,147 |
+| acknowledgement p99, ms | 393 | 113 |
+| balance by counted work, median window | 1.55 | 1.40 |
+| moves in 180 s | 732 | 1,007 |
+| fan-out | 22.0 | 26.4 |
+| reads refused | 71,457 | 2,395 |
+
+The seed, the machines and the number of routers changed too, so no gain is a change's own. **The held writes are gone. The balance gained half of what the make-believe matchers promised, and moves and fan-out rose.**
+That may be the price, since each move parts neighbours, or it may be the seed's map. I had expected fewer moves. At a hundredth of a core of matching on each machine, none of this balance buys any time.
+
+The gate still failed for refusals after loading. A model has since shown that a lone writer's lag grows with the number of gateways that it uses, which fits the 5 to 20 s of the first run (`FairShareTest`). That is open.

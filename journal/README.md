@@ -204,6 +204,7 @@ The rest is by subject: [the whole system](#the-whole-system),
 - [placement-watches](placement-watches.md): Sorting a surge only if that pays, at the pace of its watches, and an allowance for each surge.
 - [placement-core-share](placement-core-share.md): Shares by the part of a core that each loop gets, and lag measured against the median.
 - [market-at-full-size](market-at-full-size.md): What a cluster with a store did with 100 million live posts.
+- [figures-before-0.4](figures-before-0.4.md): Thirty matchers, 240,000 posts a second, all changes and single stages, on earlier builds.
 - [300-matchers-0.4](300-matchers-0.4.md): What 0.4.0 did on 300 real matchers.
 - [placement-many-matchers](placement-many-matchers.md): Why 300 matchers had unequal work, and part of why their fan-out was high.
 - [placement-hosts](placement-hosts.md): Keeping a group's copies on different hosts.
