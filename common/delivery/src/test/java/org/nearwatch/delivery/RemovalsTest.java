@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.record.Fill;
 import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.testkit.KnownBug;
 
 /** Results whose posts leave. Beyond what each test asserts, its sink checks every event. */
 class RemovalsTest {
@@ -129,6 +130,79 @@ class RemovalsTest {
 
     feed.refills = () -> true;
     assertThat(List.of(fresh(sink).added, fresh(late).added)).containsOnly(List.of(posts.get(2)));
+  }
+
+  /** No result is short. Each removal moves a spare up, whose body takes 900 ms to fetch. */
+  @Test
+  @KnownBug(
+      value = "a stream gets no progress for as long as the waits of its results overlap",
+      failsWith = "[progress after 10 s]")
+  void briefWaitsThatOverlapDoNotPutProgressOffForEver() {
+    List<SubscriptionKey> keys = new ArrayList<>(List.of(rig.subscribe(1, 1)));
+    for (int word = 0; word < 49; word++) {
+      keys.add(feed.subscribe(0, LON, "x" + word, 1));
+    }
+    List<Long> old = new ArrayList<>();
+    for (int n = 0; n < 6 * 49; n++) {
+      old.add(feed.post(1000 * n, LON, "x" + n % 49, 0));
+    }
+    CheckedSink sink = fresh(rig.watch(keys));
+    for (TestMatcher matcher : rig.matchers) {
+      matcher.coldThrough = feed.position();
+      matcher.diskMillis = 900;
+    }
+    rig.traffic =
+        () -> {
+          assertThat(keys).noneMatch(feed::isShort);
+          if (feed.ticks.size() % 19 == 0) {
+            feed.remove(old.removeFirst());
+          }
+          rig.postNearer(1);
+        };
+    rig.world.runFor(2000);
+    long goal = feed.position();
+    int results = sink.results;
+
+    rig.world.runFor(10_000);
+
+    long progress = sink.progress;
+    assertThat(sink.results).isGreaterThan(results + 30);
+    rig.traffic = () -> {};
+    rig.awaitFresh(sink, 2000);
+    assertThat(progress).as("progress after 10 s").isGreaterThanOrEqualTo(goal);
+  }
+
+  /** Spares move up a little faster than the link's 32 fetches can get their bodies. */
+  @Test
+  @KnownBug(
+      value = "new watches get no fetch while older ones are queued for theirs",
+      failsWith = "[first results after 5 s]")
+  void aBacklogOfFetchesDoesNotShutOutNewStreams() {
+    List<SubscriptionKey> crowd = new ArrayList<>();
+    for (int word = 0; word < 100; word++) {
+      crowd.add(feed.subscribe(0, LON, "x" + word, 1));
+    }
+    List<Long> old = new ArrayList<>();
+    for (int n = 0; n < 1000; n++) {
+      old.add(feed.post(1000 * n, LON, "x" + n % 100, 0));
+    }
+    SubscriptionKey quiet = rig.subscribe(1, 1);
+    ladder(1);
+    fresh(rig.watch(crowd));
+    for (TestMatcher matcher : rig.matchers) {
+      matcher.coldThrough = feed.position();
+      matcher.diskMillis = 600;
+    }
+    rig.traffic = () -> feed.remove(old.removeFirst());
+    rig.world.runFor(3000);
+
+    List<CheckedSink> late = List.of(rig.watch(List.of(quiet)), rig.watch(List.of(quiet)));
+    rig.world.runFor(5000);
+
+    int results = late.stream().mapToInt(sink -> sink.results).sum();
+    rig.traffic = () -> {};
+    late.forEach(sink -> rig.awaitFresh(sink, 3000));
+    assertThat(results).as("first results after 5 s").isEqualTo(late.size());
   }
 
   @Test
