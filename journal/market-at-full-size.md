@@ -33,3 +33,6 @@ Once it is loaded, the same cluster can say **what a lost machine costs with a s
 
 It was not answered: I missed the moment for the faults, and the run went by without any. It added a million young subscriptions, 900,000 of them watched, while the first run's stock went on expiring.
 From its first second, some stream got no `progress` until the posts stopped 190 s later, and `healthy` was false. Ten minutes on, 960,000 fills were queued, at 11,000 a second. Its reports were too large for the copy that I made, and were lost, so its results were never checked.
+
+I guessed at one starved fill, but `problems` would have named that throughout. Two stalls in delivery fit better, and both are open (`RemovalsTest`). A stream waits 200 ms for a held watch and then runs ahead, so brief waits that overlap put `progress` off for as long as they come.
+With a removal every 150 ms, fetches of 100, 400 and 900 ms gave gaps of 0.3, 2.7 and 12.4 s. A patience of 1,300 ms cut the last to 2.9 s, but only moves the threshold. And a backlog of fetches shuts out new streams, since resuming watches always go first.

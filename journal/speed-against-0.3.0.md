@@ -80,3 +80,13 @@ Commit fbb14852 took turns with 0.3.0, with seed 7. Every gate passed, and nothi
 [fair shares](fair-shares.md): without keys each connection is a rival, and the gateway holds writes back from a lag of 120 ms. That was not confirmed. A run with one token would tell.
 
 The savings that `bench delivery` showed do not show here: gateways took 126 to 149 s, against 110 to 120.
+
+## At the end of 0.4.0
+
+Commit 1c57325f took turns with 0.3.0 on seed 79. The runs' processors waited 436, 442, 239, 63, 1 and 1 s for the host, so the second pair favours 0.4.0.
+
+| pair | surge p99 and CPU seconds, 0.3.0 | 1c57325f | light p50, p99 and CPU seconds, 0.3.0 | 1c57325f |
+|---|--:|--:|--:|--:|
+| 1 | 418; 345 | 179; 359 | 28; 42; 51 | 12; 20; 66 |
+| 2 | 198; 329 | 113; 348 | 26; 41; 49 | 10; 17; 51 |
+| 3 | 149; 283 | 99; 283 | 26; 39; 41 | 10; 18; 54 |
