@@ -63,11 +63,25 @@ final class Gateways {
 
   /** A call without a body. Passing failures are retried, so it must be repeatable. */
   String call(String method, String path) throws InterruptedException {
+    return answerTo(method, path).body();
+  }
+
+  /** The same, with the answer's headers. */
+  HttpResponse<String> answerTo(String method, String path) throws InterruptedException {
     var waits = new Patience(patience);
     while (true) {
       int gateway = current.get();
       try {
-        return ask(gateway, method, path, new byte[0]);
+        HttpResponse<String> answer =
+            send(
+                gateway,
+                answerWait,
+                method,
+                path,
+                new byte[0],
+                HttpResponse.BodyHandlers.ofString());
+        bodyOf(answer);
+        return answer;
       } catch (NearwatchException failure) {
         if (failure.isPassing()) {
           leave(gateway);
@@ -75,12 +89,6 @@ final class Gateways {
         waits.waitOut(failure);
       }
     }
-  }
-
-  /** One try, which gives the body of a 2xx answer. */
-  String ask(int gateway, String method, String path, byte[] body) throws InterruptedException {
-    return bodyOf(
-        send(gateway, answerWait, method, path, body, HttpResponse.BodyHandlers.ofString()));
   }
 
   /**

@@ -18,6 +18,7 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -171,6 +172,21 @@ public final class Nearwatch implements AutoCloseable {
   public Changes changes(ChangeQuery query, ChangeListener listener) {
     hasWatched = true;
     return new Changes(gateways, silence, query, listener);
+  }
+
+  /** The time of day, by a gateway's clock. */
+  public Instant time() throws InterruptedException {
+    return Instant.ofEpochMilli(
+        gateways
+            .answerTo("GET", "/healthz")
+            .headers()
+            .firstValueAsLong("Nearwatch-Time")
+            .orElseThrow(
+                () ->
+                    new NearwatchException(
+                        502,
+                        "/healthz was answered without Nearwatch-Time; a proxy must pass it on to a"
+                            + " gateway")));
   }
 
   /** Any other call that has no body and is safe to repeat, such as {@code GET /v1/cluster}. */
