@@ -30,7 +30,7 @@ class UpgradeIT {
   private static final String NEW_ENTRY = "feed-entry\4";
   private static final String NEW_STEP = "a step of the next release";
   private static final String NEW_MESSAGE = "a message of the next release";
-  private static final String TOO_NEW = " is at format level 2, and this release knows only";
+  private static final String TOO_NEW = " is at format level 3, and this release knows only";
 
   private Cluster cluster;
   private Load load;
@@ -45,7 +45,7 @@ class UpgradeIT {
       load = clients;
       load.recorder.trade(20);
       load.awaitService();
-      assertThat(finalizeWith(OLD, 0)).contains("at format level 1");
+      assertThat(finalizeWith(OLD, 0)).contains("at format level 2");
 
       upgradeAllButOneLogNode();
       assertNothingNewIsStored();
@@ -55,8 +55,8 @@ class UpgradeIT {
       cluster.awaitStatus(
           "the advice", status -> status.toString().contains("run `nearwatch finalize`"));
 
-      assertThat(finalizeWith(next, 0)).contains("at format level 2");
-      assertThat(finalizeWith(OLD, 0)).contains("at format level 2");
+      assertThat(finalizeWith(next, 0)).contains("at format level 3");
+      assertThat(finalizeWith(OLD, 0)).contains("at format level 3");
       assertNewFormatsAreUsed();
       assertOldNodesAreRefused();
       assertOldToolsAreRefused();
@@ -82,7 +82,7 @@ class UpgradeIT {
         is -> is.path("draining").asBoolean() && !is.path("leader").asBoolean());
     load.awaitService();
     cluster.undrain(last);
-    assertThat(finalizeWith(OLD, 1)).contains("stays at format level 1", "log-3");
+    assertThat(finalizeWith(OLD, 1)).contains("stays at format level 2", "log-3");
   }
 
   private void restart(List<NodeProcess> nodes, Path release) throws Exception {
@@ -108,14 +108,14 @@ class UpgradeIT {
     JsonNode status = cluster.awaitHealthy();
     assertThat(nodes)
         .extracting(node -> Cluster.entry(status, node).required("newest_format_level").asInt())
-        .containsOnly(release.equals(OLD) ? 1 : 2);
+        .containsOnly(release.equals(OLD) ? 2 : 3);
   }
 
   private void assertNothingNewIsStored() throws Exception {
     NodeProcess store = cluster.node("store-1");
     cluster.awaitNode(store, "to checkpoint", is -> is.path("checkpoints_total").asInt() >= 4);
     JsonNode status = cluster.awaitHealthy();
-    assertThat(status.required("format_level").asInt()).isOne();
+    assertThat(status.required("format_level").asInt()).isEqualTo(2);
     assertThat(status.required("upgrading").asBoolean()).isTrue();
     assertThat(status.toString()).doesNotContain(NEW_STEP);
     assertThat(has(cluster.dir.resolve("logs"), NEW_MESSAGE)).isTrue();
@@ -141,10 +141,10 @@ class UpgradeIT {
           return cluster.awaitHealthy().toString().contains(NEW_STEP);
         });
     for (NodeProcess node : cluster.nodes) {
-      await("the mark of " + node, () -> Files.exists(node.dir.resolve("format-level-2")));
+      await("the mark of " + node, () -> Files.exists(node.dir.resolve("format-level-3")));
     }
     assertThat(cluster.answer("GET", "/metrics", "").body())
-        .contains("nearwatch_cluster_format_level 2", "nearwatch_cluster_upgrading 0");
+        .contains("nearwatch_cluster_format_level 3", "nearwatch_cluster_upgrading 0");
   }
 
   private void assertOldNodesAreRefused() throws Exception {
@@ -174,7 +174,7 @@ class UpgradeIT {
     assertThat(run(OLD, 1, "restore", backup, "--dir", restored)).contains(backup + TOO_NEW);
     assertThat(restored).isEmptyDirectory();
     run(next, 0, "restore", backup, "--dir", restored);
-    assertThat(restored.resolve("store-1/format-level-2")).exists();
+    assertThat(restored.resolve("store-1/format-level-3")).exists();
   }
 
   private Path backUp(Path release, String name, int exit) throws Exception {
