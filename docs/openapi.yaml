@@ -114,7 +114,7 @@ paths:
       operationId: listSubscriptions
       summary: List subscriptions, oldest first
       description: It needs a store. Without an owner it lists all, and needs the operator's token.
-      security: [{ subscribe: [] }, { operate: [] }]
+      security: [{ list: [] }, { operate: [] }]
       parameters:
         - { name: owner, in: query, schema: { $ref: "#/components/schemas/Name" } }
         - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
@@ -608,6 +608,7 @@ components:
   securitySchemes:
     post: { type: http, scheme: bearer, description: A line of post.tokens. }
     subscribe: { type: http, scheme: bearer, description: A line of subscribe.tokens. }
+    list: { type: http, scheme: bearer, description: A line of list.tokens. }
     changes: { type: http, scheme: bearer, description: A line of changes.tokens. }
     scrape: { type: http, scheme: bearer, description: A line of scrape.tokens. }
     operate: { type: http, scheme: bearer, description: A line of operate.tokens. }

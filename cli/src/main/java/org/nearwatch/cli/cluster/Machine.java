@@ -21,7 +21,7 @@ import org.nearwatch.core.cluster.Keys;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.gateway.access.Certificates;
-import org.nearwatch.gateway.access.Tokens;
+import org.nearwatch.gateway.access.TokenFile;
 import org.nearwatch.runtime.Durably;
 
 /** Starts the nodes of one machine, which stop when this process does. */
@@ -127,7 +127,7 @@ final class Machine {
     if (keysDir != null) {
       Keys keys = new Keys(keysDir);
       String token =
-          Tokens.read(keys.tokens("operate")).stream()
+          TokenFile.read(keys.tokens("operate")).stream()
               .findFirst()
               .orElseThrow(() -> new IOException(keys.tokens("operate") + " holds no token"));
       // It may be from any authority, and need not name this machine's address.

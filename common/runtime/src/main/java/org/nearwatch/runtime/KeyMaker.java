@@ -77,7 +77,7 @@ public final class KeyMaker {
         KeyPurposeId.id_kp_serverAuth,
         KeyPurposeId.id_kp_clientAuth);
     issue("API", keys.apiCertificate(), keys.apiKey(), apiHosts, KeyPurposeId.id_kp_serverAuth);
-    for (String kind : List.of("post", "subscribe", "changes", "scrape", "operate")) {
+    for (String kind : List.of("post", "subscribe", "list", "changes", "scrape", "operate")) {
       byte[] token = new byte[24];
       random.nextBytes(token);
       write(keys.tokens(kind), "nw" + Base64.getUrlEncoder().encodeToString(token) + "\n");

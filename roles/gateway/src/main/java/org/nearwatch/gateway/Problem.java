@@ -5,6 +5,9 @@ public final class Problem extends RuntimeException {
   /** Enough to recognise a value, without sending a huge one back. */
   private static final int SHOWN_CHARS = 60;
 
+  /** Ends a value that was cut short. */
+  public static final String CUT = "…";
+
   private final int status;
   private final long position;
 
@@ -49,7 +52,12 @@ public final class Problem extends RuntimeException {
   public static String shorten(String text) {
     return text.codePointCount(0, text.length()) <= SHOWN_CHARS
         ? text
-        : text.substring(0, text.offsetByCodePoints(0, SHOWN_CHARS)) + "…";
+        : text.substring(0, text.offsetByCodePoints(0, SHOWN_CHARS)) + CUT;
+  }
+
+  /** The same problem in other words. */
+  public Problem saying(String detail) {
+    return new Problem(status, detail, position);
   }
 
   /** The HTTP status that goes with it. */

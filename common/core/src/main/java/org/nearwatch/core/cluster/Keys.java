@@ -33,8 +33,8 @@ public record Keys(Path folder) {
   }
 
   /**
-   * The accepted tokens, one a line, of one kind: {@code post}, {@code subscribe}, {@code changes},
-   * {@code scrape} or {@code operate}.
+   * The accepted tokens, one a line, of one kind: {@code post}, {@code subscribe}, {@code list},
+   * {@code changes}, {@code scrape} or {@code operate}.
    */
   public Path tokens(String kind) {
     return folder.resolve(kind + ".tokens");

@@ -1,5 +1,6 @@
 package org.nearwatch.gateway.access;
 
+import java.util.List;
 import java.util.Locale;
 
 /** What a token lets its holder do. */
@@ -8,6 +9,9 @@ public enum Right {
 
   /** Subscribe, unsubscribe, read and watch. */
   SUBSCRIBE,
+
+  /** List subscriptions by their owners, which unlike ids can be guessed. */
+  LIST,
 
   /** Follow the changes of all subscriptions. */
   CHANGES,
@@ -20,6 +24,10 @@ public enum Right {
 
   /** Read and watch one subscription, for a while. */
   READ;
+
+  /** Those that a token has by being in a file. */
+  public static final List<Right> OF_FILES =
+      List.of(POST, SUBSCRIBE, LIST, CHANGES, SCRAPE, OPERATE);
 
   public String label() {
     return name().toLowerCase(Locale.ROOT);

@@ -3,26 +3,22 @@ package org.nearwatch.gateway.access;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.time.InstantSource;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
-import java.util.EnumSet;
-import java.util.HashMap;
-import java.util.HexFormat;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Keys;
-import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.gateway.Problem;
 
 /** The credentials that the API accepts. Without a key folder, everyone is an operator. */
@@ -45,103 +41,113 @@ public final class Tokens {
   /** Over 128 bits, and a multiple of three, which base64 spells without padding. */
   private static final int MAC_BYTES = 18;
 
+  private static final String UNKNOWN =
+      "the token in Authorization is not one that this cluster accepts";
+  private static final String NOT_FOR_READING =
+      "token has expired, or was not issued for this subscription";
+
   private static final String BEARER = "Bearer ";
-  private static final Caller ANYONE =
-      new Caller(Set.of(Right.OPERATE), Caller.NO_TOKEN, Long.MAX_VALUE);
+  private static final Caller ANYONE = new Caller(Caller.NO_TOKEN, Long.MAX_VALUE);
 
   /** A token for one subscription. */
   public record ReadToken(String token, long expiresAtSeconds) {}
 
-  private final @Nullable Keys keys;
+  /** Empty without keys. */
+  private final Map<Right, TokenFile> files = new EnumMap<>(Right.class);
+
   private final InstantSource clock;
-  private volatile Map<String, Set<Right>> rightsByDigest = Map.of();
-  private volatile List<String> faults = List.of();
 
   public Tokens(@Nullable Keys keys, InstantSource clock) throws IOException {
-    this.keys = keys;
+    this(keys, clock, System::nanoTime);
+  }
+
+  Tokens(@Nullable Keys keys, InstantSource clock, LongSupplier nanos) throws IOException {
     this.clock = clock;
+    if (keys != null) {
+      Right.OF_FILES.forEach(
+          right -> files.put(right, new TokenFile(keys.tokens(right.label()), nanos)));
+    }
     var _ = reload();
-    if (!faults.isEmpty()) {
-      throw new IOException(String.join("; ", faults));
+    if (!faults().isEmpty()) {
+      throw new IOException(String.join("; ", faults()));
     }
   }
 
   /**
-   * Reads the token files again, and tells whether anything has changed. A missing file accepts no
-   * one. One that cannot be read keeps its tokens, and is among the {@link #faults}.
+   * Reads the token files again, and tells whether a token has left one. A missing file accepts no
+   * one. One that cannot be read is among the {@link #troubles}, and soon accepts no one either.
    */
   public boolean reload() {
-    if (keys == null) {
-      return false;
+    boolean revoked = false;
+    for (TokenFile file : files.values()) {
+      revoked |= file.reload();
     }
-    Map<String, Set<Right>> loaded = new HashMap<>();
-    List<String> failed = new ArrayList<>();
-    for (Right right :
-        List.of(Right.POST, Right.SUBSCRIBE, Right.CHANGES, Right.SCRAPE, Right.OPERATE)) {
-      Path file = keys.tokens(right.label());
-      List<String> digests;
-      try {
-        digests = read(file).stream().map(Tokens::digest).toList();
-      } catch (IOException e) {
-        failed.add("cannot read %s (%s)".formatted(file.getFileName(), e));
-        digests = holders(right);
-      }
-      digests.forEach(
-          each -> loaded.computeIfAbsent(each, _ -> EnumSet.noneOf(Right.class)).add(right));
-    }
-    boolean changed = !loaded.equals(rightsByDigest);
-    rightsByDigest = loaded;
-    faults = failed;
-    return changed;
+    return revoked;
   }
 
-  private List<String> holders(Right right) {
-    return rightsByDigest.entrySet().stream()
-        .filter(each -> each.getValue().contains(right))
-        .map(Map.Entry::getKey)
-        .toList();
+  private List<String> faults() {
+    return files.values().stream().map(TokenFile::fault).filter(Objects::nonNull).toList();
   }
 
-  /** Why some files could not be read the last time. */
-  public List<String> faults() {
-    return faults;
+  /** Why some files cannot be read, and what follows. */
+  public List<String> troubles() {
+    String harm =
+        ": its tokens are refused from %d s after it was last read"
+            .formatted(TokenFile.GRACE_SECONDS);
+    return faults().stream().map(each -> each + harm).toList();
   }
 
   /** The caller behind an {@code Authorization} header. */
   public Caller bearer(@Nullable String authorization) {
-    if (keys == null) {
+    if (files.isEmpty()) {
       return ANYONE;
     }
     if (authorization == null
         || !authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
       throw new Problem(401, "this call needs the header Authorization: Bearer TOKEN");
     }
-    String digest = digest(authorization.substring(BEARER.length()));
-    Set<Right> rights = rightsByDigest.get(digest);
-    if (rights == null) {
-      throw new Problem(401, "the token in Authorization is not one that this cluster accepts");
+    String digest = TokenFile.digest(authorization.substring(BEARER.length()));
+    if (rightsOf(digest).isEmpty()) {
+      throw new Problem(401, UNKNOWN);
     }
-    return new Caller(rights, digest, Long.MAX_VALUE);
+    return new Caller(digest, Long.MAX_VALUE);
+  }
+
+  boolean knows(String token) {
+    return !rightsOf(TokenFile.digest(token)).isEmpty();
+  }
+
+  private List<Right> rightsOf(String digest) {
+    return files.entrySet().stream()
+        .filter(each -> each.getValue().held(digest))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** The caller behind a read token that was shown for a subscription. */
   public Caller reader(String token, String id) {
-    if (keys == null) {
+    if (files.isEmpty()) {
       return ANYONE;
     }
     String[] parts = token.split("\\.", 3);
     if (parts.length == 3 && parts[1].matches("\\d{1,12}")) {
       long expiry = Long.parseLong(parts[1]);
-      for (String issuer : rightsByDigest.keySet()) {
-        var caller = new Caller(Set.of(Right.READ), issuer, expiry);
+      for (String issuer : issuers()) {
+        var caller = new Caller(issuer, expiry);
         if (MessageDigest.isEqual(sign(issuer, id, expiry).getBytes(UTF_8), token.getBytes(UTF_8))
-            && stillHas(caller, Right.SUBSCRIBE)
+            && secondsLeft(caller) > 0
             && secondsLeft(caller) <= LONGEST_READ_SECONDS + CLOCKS_APART_SECONDS) {
           return caller;
         }
       }
     }
-    throw new Problem(401, "token has expired, or was not issued for this subscription");
+    throw new Problem(401, NOT_FOR_READING);
+  }
+
+  private List<String> issuers() {
+    return Stream.of(Right.SUBSCRIBE, Right.OPERATE)
+        .flatMap(right -> Objects.requireNonNull(files.get(right)).digests().stream())
+        .toList();
   }
 
   public ReadToken issue(Caller issuer, String id, long seconds) {
@@ -154,36 +160,43 @@ public final class Tokens {
     return caller.expiresAtSeconds() - clock.instant().getEpochSecond();
   }
 
-  /** Whether the token that a caller showed, or that signed its read token, still has a right. */
-  public boolean stillHas(Caller caller, Right right) {
-    if (keys == null) {
-      return true;
-    }
-    Set<Right> rights = rightsByDigest.getOrDefault(caller.issuer(), Set.of());
-    return (rights.contains(right) || rights.contains(Right.OPERATE))
-        && clock.instant().getEpochSecond() < caller.expiresAtSeconds();
-  }
-
   /**
-   * The tokens in a file, without comments, blank lines or a byte-order mark. None if it is
-   * missing. Comments may be in any encoding.
+   * Why a caller may not now do what needs one of these rights, or null if it may. A read token has
+   * the rights of the token that signed it, so take one only where {@link Right#READ} will do.
    */
-  public static List<String> read(Path file) throws IOException {
-    try {
-      List<String> tokens =
-          new String(Files.readAllBytes(file), UTF_8)
-              .replaceFirst("^\uFEFF", "")
-              .lines()
-              .map(String::strip)
-              .filter(line -> !line.isEmpty() && !line.startsWith("#"))
-              .toList();
-      if (tokens.stream().anyMatch(token -> token.contains("\uFFFD") || token.contains("\0"))) {
-        throw new IOException("a token is not UTF-8 text");
-      }
-      return tokens;
-    } catch (NoSuchFileException e) {
-      return List.of();
+  public @Nullable Problem refusal(Caller caller, List<Right> anyOf) {
+    if (files.isEmpty()) {
+      return null;
     }
+    if (secondsLeft(caller) <= 0) {
+      return new Problem(401, NOT_FOR_READING);
+    }
+    Problem doubt = null;
+    for (var each : files.entrySet()) {
+      TokenFile file = each.getValue();
+      if ((each.getKey() == Right.OPERATE || anyOf.contains(each.getKey()))
+          && file.held(caller.issuer())) {
+        if (!file.isStale()) {
+          return null;
+        }
+        // Most of its holders are sound, and this sends them to another gateway.
+        doubt =
+            Problem.unavailable(
+                "this gateway cannot tell whether the token still holds: it " + file.fault());
+      }
+    }
+    if (doubt != null) {
+      return doubt;
+    }
+    List<Right> rights = rightsOf(caller.issuer());
+    return rights.isEmpty()
+        ? new Problem(401, UNKNOWN)
+        : new Problem(
+            403,
+            "this call needs a token to %s, got one to %s"
+                .formatted(
+                    anyOf.getFirst().label(),
+                    rights.stream().map(Right::label).collect(Collectors.joining(" and "))));
   }
 
   private static String sign(String issuer, String id, long expiry) {
@@ -196,9 +209,5 @@ public final class Tokens {
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("this JDK lacks HMAC", e);
     }
-  }
-
-  private static String digest(String token) {
-    return HexFormat.of().formatHex(Bytes.sha256().digest(token.strip().getBytes(UTF_8)));
   }
 }

@@ -24,6 +24,7 @@ import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -182,7 +183,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Ends a stream if the gateway stops, or if its token has expired or has been removed. */
   void reviewStream() {
     if (stream != null
-        && (stopping || !shared.tokens().stillHas(stream.caller(), stream.right()))) {
+        && (stopping
+            || shared.tokens().refusal(stream.caller(), List.of(stream.right())) != null)) {
       outlet.endEventsNow();
     }
   }

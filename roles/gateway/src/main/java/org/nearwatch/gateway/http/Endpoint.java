@@ -9,14 +9,14 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.gateway.access.Right;
 
 /** The calls of the API: method, path, the rights of which a caller needs one, and query names. */
-@SuppressWarnings("ImmutableEnumChecker") // The arrays and lists are never changed.
+@SuppressWarnings("ImmutableEnumChecker") // The lists are never changed.
 enum Endpoint {
   POST("POST /v1/posts", Right.POST),
   PUT_POST("PUT /v1/posts/{id}", Right.POST),
   WITHDRAW("DELETE /v1/posts/{id}?key", Right.POST),
   LIVE_POST("GET /v1/posts/{id}", Right.POST, Right.SUBSCRIBE),
   SUBSCRIBE("POST /v1/subscriptions", Right.SUBSCRIBE),
-  LIST("GET /v1/subscriptions?owner&limit&cursor", Right.SUBSCRIBE),
+  LIST("GET /v1/subscriptions?owner&limit&cursor", Right.LIST),
   UNSUBSCRIBE("DELETE /v1/subscriptions/{id}", Right.SUBSCRIBE),
   BATCH("POST /v1/batch", Right.POST, Right.SUBSCRIBE),
   RESULT("GET /v1/subscriptions/{id}?min_position&run&token", Right.SUBSCRIBE, READ),
@@ -49,14 +49,14 @@ enum Endpoint {
   final List<String> parameters;
 
   /** Empty if the endpoint is open to all. */
-  final Right[] rights;
+  final List<Right> rights;
 
   private final String prefix;
   private final @Nullable String suffix;
 
   Endpoint(String call, Right... rights) {
     List<String> parts = List.of(Pattern.compile("[ ?&]").split(call, -1));
-    this.rights = rights;
+    this.rights = List.of(rights);
     method = parts.get(0);
     template = parts.get(1);
     parameters = parts.subList(2, parts.size());

@@ -21,16 +21,23 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.gateway.HistoryGuard;
 import org.nearwatch.gateway.Problem;
 import org.nearwatch.gateway.access.Caller;
+import org.nearwatch.gateway.access.Pass;
+import org.nearwatch.gateway.access.Right;
+import org.nearwatch.gateway.access.TokenMask;
 import org.nearwatch.gateway.json.Answers;
 import org.nearwatch.gateway.json.JsonOut;
 import org.nearwatch.gateway.share.Payer;
@@ -69,6 +76,8 @@ final class Exchange {
   private long reservedBytes;
   private long chargedBytes;
   private Payer payer;
+  private @Nullable Pass pass;
+  private volatile @Nullable TokenMask mask;
   private boolean answered;
 
   Exchange(Connection connection, Shared shared, HttpRequest request, long earliestNanos) {
@@ -99,6 +108,28 @@ final class Exchange {
 
   void comesFrom(Caller who) {
     payer = who.hasToken() ? Payer.ofToken(who.issuer()) : payer;
+    pass = new Pass(shared.tokens(), who);
+  }
+
+  /** Refuses the caller unless it is an operator or has one of these rights. */
+  void require(List<Right> anyOf) {
+    Objects.requireNonNull(pass).require(anyOf);
+  }
+
+  /** Why the request may not go on, if its token has lost a right that it needed. Any thread. */
+  @Nullable Problem lapse() {
+    return pass == null ? null : pass.lapse();
+  }
+
+  Problem withoutTokens(Problem problem) {
+    if (!TokenMask.concerns(problem)) {
+      return problem;
+    }
+    if (mask == null) {
+      Stream<String> values = request.headers().entries().stream().map(Map.Entry::getValue);
+      mask = new TokenMask(shared.tokens(), Stream.concat(Stream.of(request.uri()), values));
+    }
+    return mask.over(problem);
   }
 
   Payer payer() {
@@ -138,6 +169,10 @@ final class Exchange {
       reader.accept(piece);
       if (last) {
         body = null;
+        Problem lapse = lapse();
+        if (lapse != null) {
+          throw lapse;
+        }
         reader.end();
       }
     }
@@ -278,7 +313,7 @@ final class Exchange {
       answer(200, EVENT_STREAM, text.getBytes(UTF_8));
       return;
     }
-    byte[] document = Answers.document(new JsonOut(), problem).raw('\n').toBytes();
+    byte[] document = Answers.document(new JsonOut(), withoutTokens(problem)).raw('\n').toBytes();
     answer(problem.status(), "application/problem+json", document);
   }
 
@@ -291,6 +326,13 @@ final class Exchange {
    * wanted most when it has run out, so they may take as much again before they are cut off.
    */
   void answer(int status, String type, byte[] content, Budget unsent) {
+    // A write's receipt is owed whatever has become of its token, since a refusal stores nothing.
+    boolean isRead = endpoint != null && endpoint.method.equals("GET");
+    Problem lapse = isRead && status == 200 && !type.equals(EVENT_STREAM) ? lapse() : null;
+    if (lapse != null) {
+      fail(lapse);
+      return;
+    }
     int length = content.length;
     boolean hasRoom = !unsent.isOverdrawnTwice();
     unsent.take(length);

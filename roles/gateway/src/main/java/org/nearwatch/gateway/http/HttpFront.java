@@ -84,6 +84,9 @@ public final class HttpFront implements AutoCloseable {
   private final EventExecutor worker = new DefaultEventExecutor(threads("http-worker"));
   private final ChannelGroup connections = new DefaultChannelGroup(worker);
 
+  /** Apart from the worker, whose backlog must not put off a revocation. */
+  private final EventExecutor tokenReader = new DefaultEventExecutor(threads("http-tokens"));
+
   /** A loop takes 16 connections a turn, so one with other work would keep a crowd waiting. */
   private final EventLoopGroup acceptor;
 
@@ -171,7 +174,7 @@ public final class HttpFront implements AutoCloseable {
       rehearse(HttpRehearsal.CONNECTIONS);
     }
     listener = listen(address);
-    worker.scheduleWithFixedDelay(this::reloadTokens, 1, 1, SECONDS);
+    tokenReader.scheduleWithFixedDelay(this::reloadTokens, 1, 1, SECONDS);
     acceptor.scheduleWithFixedDelay(this::probeLoops, PROBE_MILLIS, PROBE_MILLIS, MILLISECONDS);
     node.loop().execute(() -> node.reportAlso(this::report));
   }
@@ -201,6 +204,7 @@ public final class HttpFront implements AutoCloseable {
     connections.newCloseFuture().awaitUninterruptibly(CLOSING_SECONDS, SECONDS);
     loops.shutdownGracefully(50, 1000, MILLISECONDS).awaitUninterruptibly();
     acceptor.shutdownGracefully(0, 1, SECONDS);
+    tokenReader.shutdownGracefully(0, 1, SECONDS);
     handshakes.shutdownNow();
     worker.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
   }
@@ -328,8 +332,8 @@ public final class HttpFront implements AutoCloseable {
     status.figure("http_request_bytes", shared.requestBytes().used());
     status.figure("http_unsent_bytes", unsentBytes());
     status.figure("http_head_bytes", headBytes.used());
-    for (String fault : shared.tokens().faults()) {
-      status.trouble(Trouble.Harm.AT_RISK, fault + ": tokens cannot be added to it or revoked");
+    for (String fault : shared.tokens().troubles()) {
+      status.trouble(Trouble.Harm.AT_RISK, fault);
     }
   }
 

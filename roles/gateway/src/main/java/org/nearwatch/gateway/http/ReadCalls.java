@@ -97,10 +97,10 @@ final class ReadCalls {
   }
 
   /** A cursor is the position of the last subscribe that was listed. */
-  void list(Exchange exchange, Caller caller, Query query) {
+  void list(Exchange exchange, Query query) {
     String owner = query.text("owner");
     if (owner == null) {
-      caller.require(Right.OPERATE);
+      exchange.require(List.of(Right.OPERATE));
     }
     byte[] stored = owner == null ? null : WriteParser.storedName("owner", owner);
     int limit = (int) query.number("limit", 1, Listing.MAX_LIMIT, LISTED_BY_DEFAULT);

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.gateway.Problem;
 import org.nearwatch.gateway.access.Caller;
 import org.nearwatch.gateway.access.Origins;
+import org.nearwatch.gateway.access.Right;
 import org.nearwatch.gateway.json.Op;
 
 /** Admits a request by its head alone, and hands it to the code for its endpoint. */
@@ -141,18 +142,18 @@ final class RequestDispatcher {
 
   private void call(Exchange exchange, Endpoint endpoint, String variable, Query query) {
     exchange.routed(endpoint);
-    if (endpoint.rights.length == 0) {
+    if (endpoint.rights.isEmpty()) {
       operator.probe(exchange, endpoint);
       return;
     }
     exchange.requireAdmitted();
-    String readToken = endpoint.parameters.contains("token") ? query.text("token") : null;
+    String readToken = endpoint.rights.contains(Right.READ) ? query.text("token") : null;
     Caller caller =
         readToken != null
             ? shared.tokens().reader(readToken, variable)
             : shared.tokens().bearer(exchange.request.headers().get(AUTHORIZATION));
-    caller.require(endpoint.rights);
     exchange.comesFrom(caller);
+    exchange.require(endpoint.rights);
     query.requireOnly(endpoint.parameters);
     switch (endpoint) {
       case POST -> writes.single(exchange, Op.POST);
@@ -160,9 +161,9 @@ final class RequestDispatcher {
       case WITHDRAW -> writes.withdraw(exchange, variable, query.text("key"));
       case LIVE_POST -> reads.post(exchange, variable);
       case SUBSCRIBE -> writes.single(exchange, Op.SUBSCRIBE);
-      case LIST -> reads.list(exchange, caller, query);
+      case LIST -> reads.list(exchange, query);
       case UNSUBSCRIBE -> writes.unsubscribe(exchange, variable);
-      case BATCH -> writes.batch(exchange, caller);
+      case BATCH -> writes.batch(exchange);
       case RESULT -> reads.result(exchange, variable, query);
       case EVENTS -> reads.events(exchange, caller, variable, query);
       case WATCH -> reads.watch(exchange, caller, query);

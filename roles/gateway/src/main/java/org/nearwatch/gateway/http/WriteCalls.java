@@ -19,7 +19,6 @@ import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.Problem;
 import org.nearwatch.gateway.Seal;
-import org.nearwatch.gateway.access.Caller;
 import org.nearwatch.gateway.access.Right;
 import org.nearwatch.gateway.json.Answers;
 import org.nearwatch.gateway.json.BatchParser;
@@ -90,14 +89,14 @@ final class WriteCalls {
     exchange.judge(_ -> store(exchange, sender, Line.unsubscribe(id, seal), seal));
   }
 
-  void batch(Exchange exchange, Caller caller) {
+  void batch(Exchange exchange) {
     Seal seal = shared.node().seal();
     var sender = new WriteSender(shared, exchange);
     Desk desk = desks.get();
     var parser =
         new BatchParser(
             desk.parser(),
-            op -> caller.require(op.concernsPost() ? Right.POST : Right.SUBSCRIBE),
+            op -> exchange.require(List.of(op.concernsPost() ? Right.POST : Right.SUBSCRIBE)),
             new EarlyRefusal(shared.node()::refusal));
     exchange.readBody(
         Limits.BODY_BYTES,
@@ -212,10 +211,10 @@ final class WriteCalls {
           .forEach(line -> error(out, line instanceof Line.Bad(Problem own) ? own : why, null));
       exchange.answer(200, Exchange.NDJSON, out.toBytes());
     }
-  }
 
-  private void error(JsonOut out, Problem problem, @Nullable String mark) {
-    shared.metrics().lineRefused(problem.status());
-    Answers.failedLine(out, problem, mark);
+    private void error(JsonOut out, Problem problem, @Nullable String mark) {
+      shared.metrics().lineRefused(problem.status());
+      Answers.failedLine(out, exchange.withoutTokens(problem), mark);
+    }
   }
 }

@@ -86,6 +86,10 @@ final class WriteSender {
   }
 
   private @Nullable Problem write(List<Write> writes, boolean isRun, Consumer<List<Outcome>> done) {
+    Problem lapse = exchange.lapse();
+    if (lapse != null) {
+      return lapse;
+    }
     long now = node.loop().nowMillis();
     long dated = LateWrites.UNDATED;
     if (beganMillis == null) {
@@ -102,6 +106,10 @@ final class WriteSender {
     }
     return isRun && takenMillis >= GatewayNode.PATIENCE_MILLIS
         ? Problem.busy(OUT_OF_TIME)
-        : node.write(exchange.payer(), writes, takenMillis, exchange.channel()::isOpen, done);
+        : node.write(exchange.payer(), writes, takenMillis, this::isWanted, done);
+  }
+
+  private boolean isWanted() {
+    return exchange.channel().isOpen() && exchange.lapse() == null;
   }
 }

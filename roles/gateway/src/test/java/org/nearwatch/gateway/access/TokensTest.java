@@ -2,6 +2,7 @@ package org.nearwatch.gateway.access;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,6 +20,7 @@ import org.nearwatch.gateway.Problem;
 class TokensTest {
   @TempDir Path folder;
   private Instant now = Instant.ofEpochSecond(1_800_000_000);
+  private long nanos = Long.MAX_VALUE - 1;
   private Keys keys;
   private Tokens tokens;
 
@@ -25,12 +28,17 @@ class TokensTest {
   void writeTokens() throws IOException {
     keys = new Keys(folder);
     Files.writeString(keys.tokens("subscribe"), "# the shop\r\n\r\n first \r\nsecond");
-    tokens = new Tokens(keys, () -> now);
+    tokens = new Tokens(keys, () -> now, () -> nanos);
+  }
+
+  private int status(Caller caller, Right right) {
+    Problem refusal = tokens.refusal(caller, List.of(right));
+    return refusal == null ? 200 : refusal.status();
   }
 
   @Test
   void commentsAndBlankLinesAreNoTokens() {
-    assertThat(tokens.bearer("bearer first").rights()).containsExactly(Right.SUBSCRIBE);
+    assertThat(status(tokens.bearer("bearer first"), Right.SUBSCRIBE)).isEqualTo(200);
     for (String header : new String[] {"Bearer ", "Bearer # the shop", "first", null}) {
       assertThatThrownBy(() -> tokens.bearer(header)).isInstanceOf(Problem.class);
     }
@@ -40,20 +48,20 @@ class TokensTest {
   void aByteOrderMarkIsNoPartOfTheFirstToken() throws IOException {
     Files.writeString(keys.tokens("post"), "\uFEFFposter\r\n");
     tokens.reload();
-    assertThat(tokens.bearer("Bearer poster").rights()).containsExactly(Right.POST);
+    assertThat(status(tokens.bearer("Bearer poster"), Right.POST)).isEqualTo(200);
   }
 
   @Test
   void aReadTokenIsGoodForOneSubscriptionUntilItExpires() {
     String token = tokens.issue(tokens.bearer("Bearer first"), "mine", 60).token();
     Caller reader = tokens.reader(token, "mine");
-    assertThat(reader.rights()).containsExactly(Right.READ);
+    assertThat(status(reader, Right.SUBSCRIBE)).isEqualTo(200);
     assertThatThrownBy(() -> tokens.reader(token, "yours")).isInstanceOf(Problem.class);
     String prolonged = token.replace("1800000060", "1900000060");
     assertThatThrownBy(() -> tokens.reader(prolonged, "mine")).isInstanceOf(Problem.class);
 
     now = now.plusSeconds(60);
-    assertThat(tokens.stillHas(reader, Right.SUBSCRIBE)).isFalse();
+    assertThat(status(reader, Right.SUBSCRIBE)).isEqualTo(401);
     assertThatThrownBy(() -> tokens.reader(token, "mine")).hasMessageNotContaining(token);
   }
 
@@ -64,7 +72,7 @@ class TokensTest {
     Files.writeString(keys.tokens("subscribe"), "second");
     tokens.reload();
     assertThatThrownBy(() -> tokens.reader(byFirst, "mine")).isInstanceOf(Problem.class);
-    assertThat(tokens.stillHas(tokens.reader(bySecond, "mine"), Right.SUBSCRIBE)).isTrue();
+    assertThat(status(tokens.reader(bySecond, "mine"), Right.SUBSCRIBE)).isEqualTo(200);
   }
 
   @Test
@@ -79,7 +87,7 @@ class TokensTest {
   void aCommentMayBeInAnyEncoding() throws IOException {
     Files.writeString(keys.tokens("post"), "# für Müller\nposter", ISO_8859_1);
     tokens.reload();
-    assertThat(tokens.bearer("Bearer poster").rights()).containsExactly(Right.POST);
+    assertThat(status(tokens.bearer("Bearer poster"), Right.POST)).isEqualTo(200);
   }
 
   @Test
@@ -92,12 +100,60 @@ class TokensTest {
     assertThat(tokens.reload()).isTrue();
 
     assertThatThrownBy(() -> tokens.bearer("Bearer first")).isInstanceOf(Problem.class);
-    assertThat(tokens.bearer("Bearer poster").rights()).containsExactly(Right.POST);
-    assertThat(tokens.faults()).singleElement().asString().contains("post.tokens", "UTF-8");
+    assertThat(status(tokens.bearer("Bearer poster"), Right.POST)).isEqualTo(200);
+    assertThat(tokens.troubles()).singleElement().asString().contains("post.tokens", "UTF-8");
     assertThatThrownBy(() -> new Tokens(keys, () -> now)).hasMessageContaining("post.tokens");
     Files.writeString(keys.tokens("post"), "poster");
     assertThat(tokens.reload()).isFalse();
-    assertThat(tokens.faults()).isEmpty();
+    assertThat(tokens.troubles()).isEmpty();
+  }
+
+  @Test
+  void aFileThatStaysUnreadableSoonLetsNobodyInUntilItIsMended() throws IOException {
+    Files.writeString(keys.tokens("post"), "second");
+    Caller bearer = tokens.bearer("Bearer second");
+    Caller reader = tokens.reader(tokens.issue(bearer, "mine", 600).token(), "mine");
+    Files.writeString(keys.tokens("subscribe"), "first", UTF_16);
+    for (int second = 0; second < TokenFile.GRACE_SECONDS; second++) {
+      assertThat(status(bearer, Right.SUBSCRIBE)).isEqualTo(200);
+      nanos += SECONDS.toNanos(1);
+      now = now.minusSeconds(1);
+      tokens.reload();
+      assertThat(tokens.troubles()).hasSize(1);
+    }
+
+    assertThat(tokens.refusal(bearer, List.of(Right.SUBSCRIBE)))
+        .hasMessageContainingAll("subscribe.tokens", "UTF-8");
+    assertThat(status(reader, Right.SUBSCRIBE)).isEqualTo(503);
+    assertThat(status(bearer, Right.POST)).isEqualTo(200);
+
+    Files.writeString(keys.tokens("subscribe"), "first");
+    tokens.reload();
+    assertThat(status(tokens.bearer("Bearer first"), Right.SUBSCRIBE)).isEqualTo(200);
+    assertThat(status(bearer, Right.SUBSCRIBE)).isEqualTo(403);
+  }
+
+  @Test
+  void aReadingThatHangsKeepsNobodyIn() {
+    nanos += SECONDS.toNanos(TokenFile.GRACE_SECONDS);
+    assertThat(status(tokens.bearer("Bearer first"), Right.SUBSCRIBE)).isEqualTo(503);
+    assertThat(tokens.troubles()).anyMatch(trouble -> trouble.contains("subscribe.tokens"));
+  }
+
+  @Test
+  void aPassLapsesOnlyWithARightThatItsRequestUsed() throws IOException {
+    Files.writeString(keys.tokens("post"), "first");
+    tokens.reload();
+    var posting = new Pass(tokens, tokens.bearer("Bearer first"));
+    var subscribing = new Pass(tokens, tokens.bearer("Bearer first"));
+    posting.require(List.of(Right.POST));
+    subscribing.require(List.of(Right.POST, Right.SUBSCRIBE));
+
+    Files.delete(keys.tokens("post"));
+    tokens.reload();
+
+    assertThat(posting.lapse()).hasMessageContaining("needs a token to post");
+    assertThat(subscribing.lapse()).isNull();
   }
 
   @Test

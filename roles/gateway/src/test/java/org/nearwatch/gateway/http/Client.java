@@ -19,6 +19,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
+import javax.net.SocketFactory;
 import javax.net.ssl.SSLContext;
 
 /** Calls a test's gateway, and holds what it hears to the OpenAPI file. */
@@ -73,11 +74,13 @@ final class Client implements AutoCloseable {
   private final HttpClient http;
   private final String base;
   private final int port;
+  private final SocketFactory sockets;
 
   /** Takes what to trust, or null for plain HTTP. */
   Client(TestCluster cluster, SSLContext tls) {
     HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
     http = (tls == null ? builder : builder.sslContext(tls)).build();
+    sockets = tls == null ? SocketFactory.getDefault() : tls.getSocketFactory();
     port = cluster.front.port();
     base = (tls == null ? "http" : "https") + "://127.0.0.1:" + port;
   }
@@ -130,7 +133,7 @@ final class Client implements AutoCloseable {
 
   /** Opens a connection with a small receive buffer, and sends these very bytes. */
   Socket raw(String request) throws IOException {
-    var socket = new Socket();
+    Socket socket = sockets.createSocket();
     socket.setReceiveBufferSize(4096);
     socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
     socket.getOutputStream().write(request.getBytes(UTF_8));

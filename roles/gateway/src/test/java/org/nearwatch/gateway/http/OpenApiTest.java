@@ -89,10 +89,10 @@ class OpenApiTest {
   @EnumSource
   void itListsTheTokensThatEachRouteTakes(Endpoint endpoint) {
     JsonNode security = OpenApi.operation(endpoint).get("security");
-    Stream<Right> operator = endpoint.rights.length == 0 ? Stream.of() : Stream.of(Right.OPERATE);
+    Stream<Right> operator = endpoint.rights.isEmpty() ? Stream.of() : Stream.of(Right.OPERATE);
     assertThat(security.valueStream().map(scheme -> scheme.fieldNames().next()))
         .containsExactlyInAnyOrderElementsOf(
-            Stream.concat(Stream.of(endpoint.rights), operator)
+            Stream.concat(endpoint.rights.stream(), operator)
                 .distinct()
                 .map(Right::label)
                 .toList());

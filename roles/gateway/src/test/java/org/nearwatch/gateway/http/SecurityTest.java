@@ -1,6 +1,7 @@
 package org.nearwatch.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.nearwatch.gateway.http.TestCluster.await;
@@ -8,9 +9,13 @@ import static org.nearwatch.gateway.http.TestCluster.await;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -38,8 +43,9 @@ class SecurityTest {
   @BeforeAll
   static void start(@TempDir Path folder) throws IOException {
     keys = KeyMaker.make(folder.resolve("keys"), List.of("127.0.0.1"));
-    for (String kind : List.of("post", "subscribe", "changes", "scrape", "operate")) {
-      Files.writeString(keys.tokens(kind), kind + "\n");
+    for (Right right : Right.OF_FILES) {
+      assertThat(keys.tokens(right.label())).isNotEmptyFile();
+      Files.writeString(keys.tokens(right.label()), right.label() + "\n");
     }
     cluster = new TestCluster(keys, TestCluster.ROOMY);
     SslContextBuilder trust = SslContextBuilder.forClient().sslProvider(SslProvider.JDK);
@@ -81,9 +87,8 @@ class SecurityTest {
       client.call(endpoint.method, path + "?token=" + readToken, "").expect(401);
     }
     // A caller who is let in gets as far as the unknown parameter, and so changes nothing.
-    for (Right right :
-        List.of(Right.POST, Right.SUBSCRIBE, Right.CHANGES, Right.SCRAPE, Right.OPERATE)) {
-      boolean allowed = right == Right.OPERATE || List.of(endpoint.rights).contains(right);
+    for (Right right : Right.OF_FILES) {
+      boolean allowed = right == Right.OPERATE || endpoint.rights.contains(right);
       client
           .call(endpoint.method, path + "?probe", "", bearer(right.label()))
           .expect(allowed ? 400 : 403);
@@ -120,6 +125,70 @@ class SecurityTest {
       assertThat(answer.status()).isIn(401, 404);
       assertThat(answer.body()).doesNotContain(readToken);
     }
+  }
+
+  @Test
+  void aSubscribeTokenCannotListAnOwnersSubscriptions() {
+    assertThat(client.get("/v1/subscriptions?owner=1001", bearer("subscribe")).expect(403).body())
+        .contains("needs a token to list");
+  }
+
+  @Test
+  void aListTokenCannotListEverybodysSubscriptions() {
+    assertThat(client.get("/v1/subscriptions", bearer("list")).expect(403).body())
+        .contains("needs a token to operate");
+  }
+
+  @Test
+  void noErrorRepeatsAMisplacedToken() throws Exception {
+    String secret = "nwq0ZkT3-v_8LmPb2XcYe7RuHs5JdGa9Wf";
+    Durably.replace(keys.tokens("list"), "list\n" + secret);
+    await("the token", () -> client.get("/metrics", bearer(secret)).status() == 403);
+    String result = "/v1/subscriptions/" + id;
+    for (String token : List.of(secret, readToken)) {
+      List<Client.Answer> answers = new ArrayList<>();
+      for (String target :
+          List.of(
+              result + "?min_position=1?token=" + token,
+              result + "?min_position=1%3Ftoken%3D" + token,
+              result + "?min_position=" + token,
+              result + "?min_position=" + "9".repeat(39) + "," + token,
+              result + "?run=" + token,
+              result + "?" + token,
+              result + "&token=" + token,
+              "/v1/subscriptions/" + token,
+              "/v1/" + token)) {
+        answers.add(client.get(target, bearer("subscribe")));
+      }
+      answers.add(client.get(result + "/events?token=" + readToken, "Last-Event-ID", token));
+      answers.add(client.get(result, "Origin", token));
+      assertThat(answers)
+          .allMatch(answer -> answer.status() >= 400)
+          .map(Client.Answer::body)
+          .noneMatch(body -> body.contains(token.substring(0, 15)));
+    }
+  }
+
+  @Test
+  void aWriteThatWasOpenedBeforeItsTokenWasRevokedStoresNothing() throws Exception {
+    String own = client.subscribe("sofa", 1, bearer("subscribe"));
+    String line = "{\"op\":\"post\",\"lat\":0,\"lon\":0,\"text\":\"sofa\"}\n";
+    Durably.replace(keys.tokens("post"), "post\nleaked\n");
+    await("the token", () -> client.get("/metrics", bearer("leaked")).status() == 403);
+    try (Socket socket =
+        client.raw(
+            "POST /v1/batch HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer leaked\r\n"
+                + "Expect: 100-continue\r\nContent-Length: %d\r\n\r\n%s"
+                    .formatted(2 * line.length(), line))) {
+      var answer = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+      assertThat(answer.readLine() + answer.readLine()).isEqualTo("HTTP/1.1 100 Continue");
+      Durably.replace(keys.tokens("post"), "post\n");
+      await("its removal", () -> client.get("/metrics", bearer("leaked")).status() == 401);
+      socket.getOutputStream().write(line.getBytes(UTF_8));
+      assertThat(answer.readLine()).contains("401");
+    }
+    assertThat(client.get("/v1/subscriptions/" + own, bearer("subscribe")).expect(200).body())
+        .doesNotContain("distance_m");
   }
 
   @Test
@@ -179,7 +248,9 @@ class SecurityTest {
 
   @Test
   void plainHttpIsNotServed() throws IOException {
-    assertThat(client.rawAnswer("GET /healthz HTTP/1.0\r\n\r\n")).doesNotContain("HTTP");
+    try (var plain = new Client(cluster, null)) {
+      assertThat(plain.rawAnswer("GET /healthz HTTP/1.0\r\n\r\n")).doesNotContain("HTTP");
+    }
   }
 
   @Test
