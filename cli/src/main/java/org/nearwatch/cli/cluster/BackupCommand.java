@@ -66,8 +66,7 @@ public final class BackupCommand implements Callable<Integer> {
     BackupRun.Result copied;
     try (var runtime = new NodeRuntime(backup, keys, result::completeExceptionally)) {
       Env env = runtime.start(given -> given);
-      runtime.start(
-          _ -> new BackupRun(env, cluster.logAddresses(), timeoutSeconds * 1000L, result));
+      runtime.start(_ -> new BackupRun(env, cluster, timeoutSeconds * 1000L, result));
       copied = result.join();
       List<String> logFiles = new ArrayList<>(copied.feed().finish());
       Seed.write(env.disk(), env.loop().random());
@@ -81,7 +80,8 @@ public final class BackupCommand implements Callable<Integer> {
       }
     }
     long end = copied.extent().end();
-    BackupManifest.endingNow(end, copied.extent().wallMillis(), nodes, tidy(nodes)).write(backup);
+    new BackupManifest(BackupManifest.VERSION, end, copied.takenAtMillis(), nodes, tidy(nodes))
+        .write(backup, copied.latestMillis());
     System.out.printf(
         "backed up %d %s through position %d into %s%n",
         copied.snapshots().size(), copied.parts().name(), end, backup);

@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
@@ -20,13 +21,13 @@ import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import org.nearwatch.raft.Seed;
+import org.nearwatch.runtime.Durably;
 
 /**
  * The file {@code backup.json}. It is written last, so a folder without it is no backup.
  *
  * @param position the last that the backup holds
- * @param takenAtMillis the log leader's time of day at that position, or the backup's end if
- *     earlier
+ * @param takenAtMillis the time of day at its end, by most of the cluster's hosts
  * @param nodes the files of each log node, and of each holder of a shard or else of a group, by its
  *     name
  * @param checksums each file's CRC-32C
@@ -43,20 +44,11 @@ record BackupManifest(
   static final String FILES = "files";
 
   private static final String FILE = "backup.json";
+
   private static final ObjectMapper JSON =
       new ObjectMapper()
           .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
           .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES);
-
-  /** A leader's clock that was ahead must not make the backup one that no restore accepts. */
-  static BackupManifest endingNow(
-      long position,
-      long leaderMillis,
-      SortedMap<String, List<String>> nodes,
-      SortedMap<String, Long> checksums) {
-    long takenAt = Math.min(leaderMillis, System.currentTimeMillis());
-    return new BackupManifest(VERSION, position, takenAt, nodes, checksums);
-  }
 
   /** A restore's positions come from the clock, so one that is set back would use them again. */
   void requirePast() throws IOException {
@@ -82,10 +74,22 @@ record BackupManifest(
       }
       BackupManifest manifest = JSON.treeToValue(tree, BackupManifest.class);
       manifest.check();
+      var _ = BackupSeal.read(file);
       return manifest;
     } catch (JsonProcessingException | IllegalArgumentException e) {
       throw new IOException(file + " is damaged", e);
     }
+  }
+
+  /**
+   * The latest that the backup can have been taken, for lifetimes to count from. Up to 0.4.0 its
+   * date was the earlier of two clocks, and had no seal, so the time of its last tick may correct
+   * that.
+   */
+  long latestMillis(Path backup, long lastTickMillis) throws IOException {
+    return BackupSeal.read(backup.resolve(FILE))
+        .map(BackupSeal::latestMillis)
+        .orElse(Math.max(takenAtMillis, lastTickMillis));
   }
 
   /** No name may lead out of its folder. */
@@ -131,8 +135,12 @@ record BackupManifest(
     return copy(file, OutputStream.nullOutputStream());
   }
 
-  void write(Path backup) throws IOException {
-    ClusterFile.writeJson(backup.resolve(FILE), this);
+  void write(Path backup, long latestMillis) throws IOException {
+    Path draft = backup.resolve(FILE + ".draft");
+    ClusterFile.writeJson(draft, this);
+    new BackupSeal(latestMillis).write(draft);
+    Files.move(draft, backup.resolve(FILE), StandardCopyOption.ATOMIC_MOVE);
+    Durably.sync(backup);
   }
 
   /** Passes a file on, and gives its checksum. */

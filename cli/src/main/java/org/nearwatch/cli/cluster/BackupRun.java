@@ -8,6 +8,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.nearwatch.core.cluster.Clocks;
+import org.nearwatch.core.cluster.ClusterSpec;
+import org.nearwatch.core.cluster.RosterClient;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Plan;
@@ -32,7 +35,9 @@ final class BackupRun {
       FeedBackup feed,
       FeedBackup.Extent extent,
       BackupParts parts,
-      Map<Integer, BackupParts.Snapshot> snapshots) {}
+      Map<Integer, BackupParts.Snapshot> snapshots,
+      long takenAtMillis,
+      long latestMillis) {}
 
   private final Env env;
   private final BackupParts groups;
@@ -40,6 +45,7 @@ final class BackupRun {
   private final long patienceMillis;
   private final CompletableFuture<Result> result;
   private final FeedBackup feed;
+  private final RosterClient rosters;
   private final Map<Integer, BackupParts.Snapshot> snapshots = new HashMap<>();
   private final Map<Integer, Integer> failures = new HashMap<>();
   private final Set<Integer> fetching = new HashSet<>();
@@ -49,8 +55,10 @@ final class BackupRun {
   private int mostCovered = -1;
   private long advancedAtMillis;
 
-  BackupRun(Env env, List<Address> logs, long patienceMillis, CompletableFuture<Result> result) {
+  BackupRun(Env env, ClusterSpec cluster, long patienceMillis, CompletableFuture<Result> result) {
     this.env = env;
+    List<Address> logs = cluster.logAddresses();
+    rosters = new RosterClient(env, cluster);
     groups = new BackupParts.Groups(env, logs);
     shards = new BackupParts.Shards(env);
     this.patienceMillis = patienceMillis;
@@ -95,7 +103,7 @@ final class BackupRun {
             .filter(id -> !snapshots.containsKey(id) || snapshots.get(id).position() > extent.end())
             .toList();
     if (lacking.isEmpty() && fetching.isEmpty()) {
-      result.complete(new Result(feed, extent, parts, Map.copyOf(snapshots)));
+      finish(extent, parts);
       return;
     }
     int covered = all.size() - lacking.size();
@@ -108,6 +116,17 @@ final class BackupRun {
     goOn(
         "no node gave a copy of the %s %s; see `nearwatch status`"
             .formatted(parts.name(), lacking));
+  }
+
+  private void finish(FeedBackup.Extent extent, BackupParts parts) {
+    Clocks.Time time = rosters.roster().clocks().time();
+    if (time == null) {
+      goOn("no log node told the time of day");
+    } else {
+      long takenAt = time.nearestTo(env.loop().wallMillis());
+      long latest = time.isTied() ? time.latestMillis() : takenAt;
+      result.complete(new Result(feed, extent, parts, Map.copyOf(snapshots), takenAt, latest));
+    }
   }
 
   private BackupParts partsOf(Plan plan) {

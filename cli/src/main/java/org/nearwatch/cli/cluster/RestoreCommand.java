@@ -247,7 +247,8 @@ public final class RestoreCommand implements Callable<Integer> {
       SortedSet<String> names = new TreeSet<>(manifest.checksums().keySet());
       manifest.verify(files, names);
       long seconds = plan.shards().getFirst().foundingLifetime();
-      long expiry = seconds == 0 ? PostFacts.NEVER : manifest.takenAtMillis() + 1000 * seconds;
+      long takenAt = manifest.latestMillis(backup, origin.wallMillis());
+      long expiry = seconds == 0 ? PostFacts.NEVER : takenAt + 1000 * seconds;
       if (expiry < System.currentTimeMillis()) {
         throw new IllegalArgumentException(
             "with a lifetime of %d s all posts would have expired at %s; give a longer --lifetime, or 0 for none"

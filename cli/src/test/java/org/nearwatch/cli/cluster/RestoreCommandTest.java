@@ -21,10 +21,8 @@ class RestoreCommandTest {
   @TempDir Path folder;
 
   @Test
-  void aBackupIsNotDatedByALeadersClockThatWasAhead() throws IOException {
+  void aBackupFromTheFutureIsRefused() {
     long ahead = System.currentTimeMillis() + Duration.ofDays(400).toMillis();
-
-    BackupManifest.endingNow(1, ahead, new TreeMap<>(), new TreeMap<>()).requirePast();
 
     var future = new BackupManifest(1, 1, ahead, new TreeMap<>(), new TreeMap<>());
     assertThatThrownBy(future::requirePast).hasMessageContaining("set the clock");

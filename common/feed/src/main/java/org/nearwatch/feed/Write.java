@@ -135,6 +135,14 @@ public final class Write {
     return count;
   }
 
+  /** The same write of a post, and so a retry of this one, with another {@link #subject}. */
+  public Write withPost(byte[] post) {
+    var other = new Write(this, draft == null ? post : record, check);
+    other.draft = draft == null ? null : new Draft(draft.id, draft.name, post);
+    other.secondAsk = secondAsk == null ? null : secondAsk.withPost(post);
+    return other;
+  }
+
   /** This draft, as the edit that its lookup gave. */
   public Write as(Edit edit) {
     return new Write(this, checked(edit.toRecord()), check);

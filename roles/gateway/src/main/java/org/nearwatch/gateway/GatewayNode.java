@@ -1,5 +1,6 @@
 package org.nearwatch.gateway;
 
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -23,12 +24,12 @@ import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.cluster.RosterClient;
 import org.nearwatch.core.cluster.Setting;
+import org.nearwatch.core.cluster.TimeOfDay;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Step;
-import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
@@ -104,7 +105,8 @@ public final class GatewayNode implements Node {
   private final StoreClient store;
   private final Editor editor;
   private final StoreLag storeLag;
-  private final long lifetimeMillis;
+  private final TimeOfDay time;
+  private final Expiries expiries;
   private final List<Node> parts = new ArrayList<>();
 
   /** Serves reads, and tells how far every copy has come. */
@@ -137,7 +139,8 @@ public final class GatewayNode implements Node {
     storeLag = new StoreLag(cluster.settings());
     editor =
         new Editor(loop, store::lookUp, store::shardOf, writer::position, writer::mayBeAbandoned);
-    lifetimeMillis = 1000 * cluster.settings().get(Setting.POST_LIFETIME_SECONDS);
+    time = new TimeOfDay(loop);
+    expiries = new Expiries(time, cluster.settings());
     plans = new PlanFollower(env, cluster.logAddresses(), this::follow, this::startOver);
     roster = new RosterClient(env, cluster);
     plans.relayWhile(roster::isCutOff);
@@ -175,8 +178,12 @@ public final class GatewayNode implements Node {
 
   /** Safe on any thread. */
   public Keeping keeping() {
-    return new Keeping(
-        keeps, lifetimeMillis == 0 ? PostFacts.NEVER : loop.wallMillis() + lifetimeMillis);
+    return new Keeping(keeps);
+  }
+
+  /** The time of day, even if this machine's clock is wrong. Safe on any thread. */
+  public InstantSource clock() {
+    return time;
   }
 
   /**
@@ -251,6 +258,10 @@ public final class GatewayNode implements Node {
     if (posts > 0 && ofPosts != null) {
       return ofPosts;
     }
+    Problem noTime = expiries.refusal(writes, plans.plan());
+    if (noTime != null) {
+      return noTime;
+    }
     int subscribes = Write.count(writes, Records.SUBSCRIBE);
     RoomGate.Price price = RoomGate.Price.of(writes);
     RoomGate.Refusal ofStore = subscribes == 0 ? null : fullDisks.refusalOfSubscribes();
@@ -267,7 +278,7 @@ public final class GatewayNode implements Node {
     FairShare.Log log = (run, answered) -> send(run, noRoom, answered);
     shares.send(
         payer,
-        writes,
+        expiries.dated(writes, plans.plan()),
         beganMillis,
         isAwaited,
         (piece, answered) -> editor.send(piece, beganMillis, log, answered),
@@ -421,6 +432,9 @@ public final class GatewayNode implements Node {
     if (whyUnable() == null && room.isStarting()) {
       return "this gateway has yet to hear how much room there is for subscribes";
     }
+    if (whyUnable() == null && expiries.awaitTheTime(plans.plan())) {
+      return Expiries.NO_TIME;
+    }
     return whyUnable();
   }
 
@@ -492,6 +506,7 @@ public final class GatewayNode implements Node {
 
   private void reviewGroups() {
     Roster heard = roster.roster();
+    time.review(heard.clocks().timeOf(plans.plan().nodes()));
     shares.read(heard);
     fullDisks.review(plans.plan(), heard);
     storeLag.review(plans.plan(), heard, writer.position(), loop.nowMillis());

@@ -1,15 +1,9 @@
 package org.nearwatch.gateway;
 
-import org.nearwatch.core.record.PostFacts;
-
-/**
- * Whether the cluster keeps its live posts, as far as a gateway knows.
- *
- * @param expiryMillis when a post that comes now with no expiry of its own is to leave
- */
-public record Keeping(Store store, long expiryMillis) {
-  public static final Keeping NO_STORE = new Keeping(Store.ABSENT, PostFacts.NEVER);
-  public static final Keeping STORE = new Keeping(Store.PRESENT, PostFacts.NEVER);
+/** Whether the cluster keeps its live posts, as far as a gateway knows. */
+public record Keeping(Store store) {
+  public static final Keeping NO_STORE = new Keeping(Store.ABSENT);
+  public static final Keeping STORE = new Keeping(Store.PRESENT);
 
   /** The first plan decides. */
   public enum Store {

@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import java.util.function.LongSupplier;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
@@ -84,10 +83,8 @@ public final class SimLog {
   /**
    * Gives each tick at the moment of its commit, from a state machine that no fault can reach. Call
    * it before the world first runs.
-   *
-   * @return the latest time of day in any committed entry, also one with no writes and so no tick
    */
-  public LongSupplier witness(BiConsumer<Tick, Plan> listener) {
+  public void witness(BiConsumer<Tick, Plan> listener) {
     FeedState state = new FeedState(Rules.unnamed(spec.settings()), 0);
     FeedState.Effects effects =
         new FeedState.Effects() {
@@ -101,13 +98,7 @@ public final class SimLog {
             listener.accept(tick, plan);
           }
         };
-    long[] latestMillis = {0};
-    consensus.witness(
-        (point, entry) -> {
-          state.apply(point, entry, effects);
-          latestMillis[0] = Math.max(latestMillis[0], state.heartbeat().wallMillis());
-        });
-    return () -> latestMillis[0];
+    consensus.witness((point, entry) -> state.apply(point, entry, effects));
   }
 
   /** Starts a node that is down, on whatever disk it has. */

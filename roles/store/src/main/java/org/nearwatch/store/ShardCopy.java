@@ -65,7 +65,6 @@ final class ShardCopy {
   /** The end of the gap that it stands in, until a tick has taken it across; otherwise 0. */
   private long landing;
 
-  private long feedMillis;
   private boolean vouched;
   private boolean live;
   private boolean loading;
@@ -105,11 +104,6 @@ final class ShardCopy {
   /** Where its reading of the feed begins. */
   long readsAfter() {
     return Math.max(position, landing);
-  }
-
-  /** The time of day of the last tick or heartbeat, by the log's clock. */
-  long feedMillis() {
-    return feedMillis;
   }
 
   long leastPosition() {
@@ -443,7 +437,6 @@ final class ShardCopy {
     if (open != null) {
       position = tick.endPosition();
       checksum = tick.checksumAfter();
-      feedMillis = tick.wallMillis();
       open.upkeep().run(position, checksum, trail, ancestry);
     }
   }

@@ -43,7 +43,7 @@ public final class ShardDraft implements AutoCloseable {
     if (contents.unwrittenBytes() >= sizes.tailBytes()) {
       for (Rewrite due = contents.snapshot().rewrite();
           due != null;
-          due = contents.dueMerge(sizes.largestSegmentBytes(), 0)) {
+          due = contents.dueMerge(sizes.largestSegmentBytes(), _ -> false)) {
         write(due);
       }
     }

@@ -12,17 +12,16 @@ import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.Clocks;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.Erasure;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.cluster.RosterClient;
-import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
-import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Shard;
 import org.nearwatch.core.plan.ShardCopies;
@@ -90,7 +89,7 @@ final class Sweeper {
   private final Map<Integer, Round> rounds = new HashMap<>();
   private Roster roster = Roster.empty();
   private long rosterAtMillis = Long.MIN_VALUE / 2;
-  private long otherClockMillis;
+  private Clocks.@Nullable Time hostsTime;
   private long sweeps;
   private final long longestRestMillis;
   private long restPosition;
@@ -109,7 +108,7 @@ final class Sweeper {
     if (now - rosterAtMillis >= ROSTER_MILLIS) {
       roster = rosters.roster();
       rosterAtMillis = now;
-      otherClockMillis = otherClockMillis(plan);
+      hostsTime = roster.clocks().timeOf(plan.nodes());
     }
     for (ShardCopy copy : copies) {
       Shard shard = plan.shards().get(copy.shard);
@@ -141,22 +140,14 @@ final class Sweeper {
   }
 
   /**
-   * The time on another host, if the cluster has one. A removal is for good, so no one host's clock
-   * may bring it about, though that host has both the log's leader and this node.
+   * What has expired by this time of day may go. A removal is for good, so both this node and most
+   * hosts must have passed it. If this node is slow, the next holder steps in.
    */
-  private long otherClockMillis(Plan plan) {
-    List<Member> elsewhere =
-        plan.members().values().stream()
-            .filter(each -> !each.node().host().equals(self.host()))
-            .toList();
-    long latest = elsewhere.isEmpty() ? Long.MAX_VALUE : Long.MIN_VALUE;
-    for (Member member : elsewhere) {
-      Roster.Sighting seen = roster.get(member.name());
-      if (seen != null && seen.up() && seen.status().says(Signal.CLOCK_MILLIS)) {
-        latest = Math.max(latest, (long) seen.status().get(Signal.CLOCK_MILLIS) + seen.ageMillis());
-      }
-    }
-    return latest;
+  private long passedMillis() {
+    return hostsTime == null
+        ? Long.MIN_VALUE
+        : Math.min(
+            loop.wallMillis(), hostsTime.earliestMillis() + loop.nowMillis() - rosterAtMillis);
   }
 
   /** How many live holders come before this one. Each shard counts from another. */
@@ -169,7 +160,7 @@ final class Sweeper {
   private void poll(Round round, ShardCopy copy, Contents contents, int shards, IntSupplier turn)
       throws IOException {
     long now = loop.nowMillis();
-    long time = Math.min(copy.feedMillis(), Math.min(loop.wallMillis(), otherClockMillis));
+    long time = passedMillis();
     long head =
         due(contents, Long.MIN_VALUE, time, 1, ENOUGH_BYTES).keySet().stream()
             .findFirst()

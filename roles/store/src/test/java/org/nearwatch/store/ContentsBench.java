@@ -116,7 +116,7 @@ public final class ContentsBench {
     long began = cpuNanos();
     for (Rewrite next = contents.snapshot().rewrite();
         next != null;
-        next = contents.dueMerge(sizes.largestSegmentBytes(), 0)) {
+        next = contents.dueMerge(sizes.largestSegmentBytes(), _ -> false)) {
       next.write(disk, "segment-" + files++, 0, 0);
       contents.replace(next);
       for (SegmentFile source : next.sources()) {

@@ -51,7 +51,7 @@ class ContentsTest {
       churn(random.nextInt(4) == 0 ? 5 : 300);
       Contents.Snapshot snapshot = contents.snapshot();
       NavigableMap<Long, Truth.Draft> then = new TreeMap<>(truth.live);
-      Rewrite merge = contents.dueMerge(1 << 20, 0);
+      Rewrite merge = contents.dueMerge(1 << 20, _ -> false);
       // What comes while they are written must not be lost, nor get into the checkpoint.
       churn(50);
       found += check();
@@ -89,11 +89,11 @@ class ContentsTest {
     contents.age();
     contents = Contents.open(0, checkpoint(), disk);
     assertThat(contents.body(gone)).isEqualTo(record);
-    assertThat(contents.dueMerge(1 << 20, 0)).isNull();
+    assertThat(contents.dueMerge(1 << 20, _ -> false)).isNull();
 
     contents.age();
     assertThat(contents.body(gone)).isNull();
-    contents.replace(written(contents.dueMerge(1 << 20, 0)));
+    contents.replace(written(contents.dueMerge(1 << 20, _ -> false)));
     assertThat(checkpoint().files()).isEmpty();
   }
 
@@ -103,16 +103,16 @@ class ContentsTest {
     contents.age();
     contents.age();
     checkpoint();
-    assertThat(contents.dueMerge(1 << 20, 1)).isNull();
+    assertThat(contents.dueMerge(1 << 20, _ -> true)).isNull();
     long gone = truth.anyLive();
     contents.removePost(gone);
     contents.age();
     contents.age();
-    assertThat(contents.dueMerge(1 << 20, 0)).isNull();
+    assertThat(contents.dueMerge(1 << 20, _ -> false)).isNull();
     String text = "text of " + truth.live.remove(gone).id();
     int before = occurrences(text);
 
-    contents.replace(written(contents.dueMerge(1 << 20, 1)));
+    contents.replace(written(contents.dueMerge(1 << 20, _ -> true)));
 
     assertThat(occurrences(text)).isEqualTo(before - 1);
   }
@@ -157,7 +157,7 @@ class ContentsTest {
       cursor = page.next();
       if (pages == 2) {
         checkpoint();
-        contents.replace(written(contents.dueMerge(1 << 30, 0)));
+        contents.replace(written(contents.dueMerge(1 << 30, _ -> false)));
       }
     }
 

@@ -281,7 +281,7 @@ class CostlyQuestionsTest {
     int merges = -1;
     for (Rewrite next = contents.snapshot().rewrite();
         next != null;
-        next = contents.dueMerge(1 << 20, 0)) {
+        next = contents.dueMerge(1 << 20, _ -> false)) {
       next.write(disk, "segment-" + random.nextLong(), 0, 0);
       contents.replace(next);
       merges++;

@@ -51,7 +51,7 @@ final class Bazaar {
                 .with(Setting.CHECKPOINT_MILLIS, 500)
                 .with(Setting.DISK_RESERVE_BYTES, Cluster.DISK_RESERVE_BYTES));
     cluster = new Cluster(world, dice.split(), _ -> settings, Offering.STORE);
-    feed = new Feed(cluster.log, trace, Offering.STORE);
+    feed = new Feed(cluster, trace);
     readers = new Readers(cluster, feed, trace, dice.split(), List.of());
     recovery = new Recovery(cluster, feed, readers, List.of());
     gateway = cluster.all(Role.GATEWAY).getFirst();

@@ -61,6 +61,21 @@ class ErasureTest {
   }
 
   @Test
+  void clocksThatWereOnceAheadDoNotPutItOff() throws IOException {
+    cluster.all().forEach(node -> cluster.machine(node).jumpWallClock(100 * ERASE_MILLIS));
+    List<Write> writes = new ArrayList<>(Bazaar.each(102, 200, Bazaar::lamp));
+    writes.add(marked(101, SECRET));
+    bazaar.write(writes);
+    bazaar.world.runFor(ERASE_MILLIS / 5);
+    cluster.all().forEach(node -> cluster.machine(node).setWallClockRight());
+
+    bazaar.write(List.of(Bazaar.withdrawal(1), Bazaar.withdrawal(101)));
+    bazaar.world.runFor(ERASE_MILLIS - 1000);
+
+    assertErased();
+  }
+
+  @Test
   void restartsDoNotPutItOff() throws IOException {
     bazaar.write(Bazaar.withdrawal(1));
     long deadline = bazaar.world.nowMillis() + ERASE_MILLIS;

@@ -13,8 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
+import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Remnant;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.PlanChange;
@@ -26,7 +26,6 @@ import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.delivery.SharedPost;
-import org.nearwatch.log.SimLog;
 
 /** The truth: all that has been committed, heard before any node has applied it. */
 final class Feed {
@@ -47,16 +46,13 @@ final class Feed {
   private Plan plan = Plan.EMPTY;
   private long shown;
   private long wallMillis;
-  private final LongSupplier latestWallMillis;
+  private final Cluster cluster;
 
-  Feed(SimLog log, Trace trace) {
-    this(log, trace, Offering.PLAIN);
-  }
-
-  Feed(SimLog log, Trace trace, Offering offering) {
-    hasStore = offering == Offering.STORE;
+  Feed(Cluster cluster, Trace trace) {
+    this.cluster = cluster;
+    hasStore = cluster.offering == Offering.STORE;
     this.trace = trace;
-    latestWallMillis = log.witness(this::committed);
+    cluster.log.witness(this::committed);
   }
 
   void onStep(Consumer<Step> listener) {
@@ -163,10 +159,22 @@ final class Feed {
         () -> "the remove at " + position + " is of no live post");
     POSTS_COME_AND_GO.require(
         reason != Removal.Reason.EXPIRED
-            || post.expiresAtMillis <= latestWallMillis.getAsLong()
-            || liveAt(post.id(), position).getLast().position > post.position,
+            || post.expiresAtMillis <= cluster.world.wallMillis() + sharedLeadMillis(),
         () -> "post " + post.position + " expired early, at " + position);
     post.removedAt = position;
+  }
+
+  /** How far two hosts' clocks have been ahead of the true time, or two nodes' on a lone host. */
+  private long sharedLeadMillis() {
+    boolean oneHost = cluster.all().stream().map(NodeSpec::host).distinct().count() == 1;
+    Map<String, Long> leads = new HashMap<>();
+    for (NodeSpec node : cluster.all()) {
+      leads.merge(
+          oneHost ? node.name() : node.host(),
+          cluster.machine(node).greatestLeadMillis(),
+          Math::max);
+    }
+    return leads.values().stream().sorted().toList().get(leads.size() - 2);
   }
 
   private void filled(long position, Fill fill) {
@@ -202,7 +210,7 @@ final class Feed {
         .filter(post -> hasStore && post.isLiveAt(end()))
         .filter(
             post ->
-                post.expiresAtMillis <= wallMillis
+                post.expiresAtMillis <= cluster.world.wallMillis()
                     || !liveAt(post.id(), end()).getLast().equals(post))
         .toList();
   }

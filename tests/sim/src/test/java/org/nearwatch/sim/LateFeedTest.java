@@ -54,13 +54,14 @@ class LateFeedTest {
         if (streams.get(i).isBehind(owed)) {
           assertThat(cluster.gateway(gateways.get(i)).view().problems())
               .as("%s at a delay of %d ms", gateways.get(i).name(), delay)
-              .isNotEmpty();
+              .anyMatch(problem -> !problem.contains("its clock is over 1 s"));
         }
       }
     }
 
     assertThat(streams).allMatch(stream -> stream.isBehind(ends.getFirst()));
     delay(cluster, from, to, 0);
+    cluster.all().forEach(node -> cluster.machine(node).setWallClockRight());
     simulation.recovery.awaitHealth();
   }
 
@@ -79,7 +80,9 @@ class LateFeedTest {
       for (long millis = 0; millis < 1000; millis += LOOK_MILLIS) {
         simulation.world.runFor(LOOK_MILLIS);
         for (NodeSpec node : cluster.all(Role.GATEWAY)) {
-          assertThat(cluster.gateway(node).view().problems()).as("second %d", second).isEmpty();
+          assertThat(cluster.gateway(node).view().problems())
+              .as("second %d", second)
+              .allMatch(problem -> problem.contains("its clock is over 1 s"));
         }
       }
     }

@@ -87,7 +87,7 @@ final class Recovery {
                 .toList());
   }
 
-  /** What is due for removal goes. It needs clocks that agree. */
+  /** What is due for removal by the true time goes. */
   void checkExpiries() {
     List<Listing> due = feed.due();
     await(

@@ -46,7 +46,7 @@ final class Simulation {
     dice = new Dice(world.random().split());
     trace = new Trace(world);
     cluster = new Cluster(world, dice.split(), fixed, offering, zones);
-    feed = new Feed(cluster.log, trace, offering);
+    feed = new Feed(cluster, trace);
     writers = new Writers(cluster, feed, trace, dice.split());
     readers = new Readers(cluster, feed, trace, dice.split(), writers.known());
     for (int i = 0; i < 4; i++) {
@@ -140,9 +140,7 @@ final class Simulation {
     recovery.awaitHealth();
     trace.note("healthy", feed.end());
     recovery.checkFresh();
-    if (!trace.counts().containsKey("fault: " + Faults.Kind.CLOCK_JUMP)) {
-      recovery.checkExpiries();
-    }
+    recovery.checkExpiries();
     recovery.auditLogs();
   }
 }

@@ -15,6 +15,7 @@ public final class SimNode {
   private SimDisk disk = new SimDisk();
   private @Nullable SimProcess process;
   private long clockOffsetMillis;
+  private long greatestLeadMillis;
   private int newestLevel = FormatLevel.ofThisRelease().newest();
   private @Nullable Consumer<String> stopped;
 
@@ -95,6 +96,16 @@ public final class SimNode {
 
   public void jumpWallClock(long byMillis) {
     clockOffsetMillis += byMillis;
+    greatestLeadMillis = Math.max(greatestLeadMillis, clockOffsetMillis);
+  }
+
+  public void setWallClockRight() {
+    clockOffsetMillis = 0;
+  }
+
+  /** The most that its clock has ever been ahead. */
+  public long greatestLeadMillis() {
+    return greatestLeadMillis;
   }
 
   long clockOffsetMillis() {

@@ -17,7 +17,7 @@ import org.nearwatch.core.wire.Format;
 
 /** One run of a node. Its tasks wait while it is paused, and vanish when it ends. */
 final class SimProcess implements Loop, Network {
-  private static final long EPOCH_MILLIS = 1_800_000_000_000L;
+
   private static final long CPU_NANOS_A_READING = 20_000;
 
   private final SimWorld world;
@@ -95,7 +95,7 @@ final class SimProcess implements Loop, Network {
 
   @Override
   public long wallMillis() {
-    return EPOCH_MILLIS + world.nowMillis() + node.clockOffsetMillis();
+    return world.wallMillis() + node.clockOffsetMillis();
   }
 
   /** Tasks take no simulated time, so each reading counts as a little work. */

@@ -13,6 +13,7 @@ import org.nearwatch.core.io.Address;
 
 /** Simulated time and all that happens in it. The same seed and calls give the same history. */
 public final class SimWorld {
+  private static final long EPOCH_MILLIS = 1_800_000_000_000L;
   static final long MILLIS = 1_000_000;
 
   private record Event(long atNanos, long order, Runnable action) implements Comparable<Event> {
@@ -48,6 +49,11 @@ public final class SimWorld {
 
   public long nowNanos() {
     return nowNanos;
+  }
+
+  /** The true time of day. */
+  public long wallMillis() {
+    return EPOCH_MILLIS + nowMillis();
   }
 
   public long nowMillis() {

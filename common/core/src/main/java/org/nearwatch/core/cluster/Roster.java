@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -13,8 +14,12 @@ import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
-/** The last word from each node, by name, as the log nodes heard it. */
-public record Roster(SortedMap<String, Sighting> sightings) {
+/**
+ * The last word from each node, by name, as the log nodes heard it.
+ *
+ * @param clocks as of the moment when a {@link RosterClient} gave the roster; they are not sent
+ */
+public record Roster(SortedMap<String, Sighting> sightings, Clocks clocks) {
   /** A node that has been silent for this long counts as down. */
   public static final long DOWN_AFTER_MILLIS = 2000;
 
@@ -23,6 +28,18 @@ public record Roster(SortedMap<String, Sighting> sightings) {
     public boolean up() {
       return ageMillis < DOWN_AFTER_MILLIS;
     }
+
+    /** The node's clock, so long after the roster was made, if it says. */
+    Optional<Clocks.Reading> clock(long laterMillis) {
+      long millis = (long) status.get(Signal.CLOCK_MILLIS) + ageMillis + laterMillis;
+      return status.says(Signal.CLOCK_MILLIS)
+          ? Optional.of(new Clocks.Reading(status.node(), millis))
+          : Optional.empty();
+    }
+  }
+
+  public Roster(SortedMap<String, Sighting> sightings) {
+    this(sightings, Clocks.NONE);
   }
 
   public static Roster empty() {

@@ -1,7 +1,11 @@
 package org.nearwatch.core.cluster;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
@@ -25,8 +29,11 @@ public final class RosterClient {
    */
   private static final int LARGE_NODES = 100;
 
+  private static final BinaryOperator<Clocks.Reading> LATER =
+      BinaryOperator.maxBy(Comparator.comparingLong(Clocks.Reading::millis));
+
   /** Its ages are as of the moment of asking, so a late answer cannot make old news look new. */
-  private record Answer(Roster roster, long askedAtMillis) {}
+  private record Answer(Roster roster, long askedAtMillis, long heardAtMillis) {}
 
   private final Loop loop;
   private final List<Board> boards = new ArrayList<>();
@@ -60,7 +67,26 @@ public final class RosterClient {
                   : new Roster.Sighting(
                       each.status().with(full.status().figures()), each.ageMillis());
             });
-    return merged;
+    return new Roster(merged.sightings(), clocks());
+  }
+
+  /**
+   * Ages count from the answer here, so that a delay can only make a clock seem slow. The log node
+   * that gives the latest time has then had the least delay.
+   */
+  private Clocks clocks() {
+    long now = loop.nowMillis();
+    SortedMap<String, Clocks.Reading> latest = new TreeMap<>();
+    for (Board board : boards) {
+      Answer answer = board.withFigures;
+      for (Roster.Sighting each : answer.roster().sightings().values()) {
+        if (each.ageMillis() + now - answer.askedAtMillis() < Roster.DOWN_AFTER_MILLIS) {
+          each.clock(now - answer.heardAtMillis())
+              .ifPresent(clock -> latest.merge(clock.node().name(), clock, LATER));
+        }
+      }
+    }
+    return new Clocks(List.copyOf(latest.values()));
   }
 
   /** Whether a majority of log nodes answered lately. If not, a node's silence means little. */
@@ -106,7 +132,7 @@ public final class RosterClient {
   private final class Board {
     final String name;
     final Redial link;
-    Answer latest = new Answer(Roster.empty(), loop.nowMillis() - Roster.DOWN_AFTER_MILLIS);
+    Answer latest = new Answer(Roster.empty(), loop.nowMillis() - Roster.DOWN_AFTER_MILLIS, 0);
     Answer withFigures = latest;
 
     Board(Env env, NodeSpec log) {
@@ -128,7 +154,7 @@ public final class RosterClient {
     private void take(WireReader in) {
       long askedAtMillis = in.varlong();
       boolean full = in.bool();
-      latest = new Answer(Roster.read(in), askedAtMillis);
+      latest = new Answer(Roster.read(in), askedAtMillis, loop.nowMillis());
       withFigures = full ? latest : withFigures;
     }
   }

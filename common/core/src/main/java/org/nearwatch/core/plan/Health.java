@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.nearwatch.core.cluster.Clocks;
 import org.nearwatch.core.cluster.Domain;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
@@ -66,6 +67,7 @@ public final class Health {
     health.log();
     health.oldClusterFiles();
     health.outOfReach();
+    health.clocks();
     if (!plan.lanes().isEmpty()) {
       health.downNodes();
       WeakSpots.problems(plan).forEach(words -> health.add(Harm.AT_RISK, words));
@@ -156,6 +158,30 @@ public final class Health {
                 ("%s up, but out of reach of %s: check that each address means the same on every"
                         + " machine, and that no firewall closes it")
                     .formatted(are(nodes), listed(callers))));
+  }
+
+  private void clocks() {
+    Clocks clocks = roster.clocks();
+    Clocks.Time time = clocks.time();
+    if (time == null) {
+      return;
+    }
+    long least = time.latestMillis() - Clocks.TOLERANCE_MILLIS;
+    long most = time.earliestMillis() + Clocks.TOLERANCE_MILLIS;
+    boolean tied = time.isTied();
+    wrongClocks(clocks.showing(millis -> millis < least), "behind", tied);
+    wrongClocks(clocks.showing(millis -> millis > most), "ahead of", tied);
+  }
+
+  private void wrongClocks(List<String> nodes, String side, boolean tied) {
+    if (!nodes.isEmpty()) {
+      String words =
+          tied
+              ? "%s: its clock is over 1 s %s that of half the hosts: posts may expire late until"
+                  + " the wrong half is set"
+              : "%s: its clock is over 1 s %s that of most hosts, by which posts expire: set it";
+      add(Harm.AT_RISK, words.formatted(listed(nodes), side));
+    }
   }
 
   /** The gateways that can reach none of these matchers. */

@@ -177,6 +177,10 @@ public record Plan(
     return members.values().stream().filter(member -> member.node().role() == role).toList();
   }
 
+  public List<NodeSpec> nodes() {
+    return nodes(members.keySet());
+  }
+
   public List<NodeSpec> nodes(Role role) {
     return withRole(role).stream().map(Member::node).toList();
   }

@@ -60,11 +60,21 @@ public record PostFacts(
   /** The same post, as one that takes another's place. */
   public static byte[] replacing(byte[] post) {
     PostFacts old = of(post, 0);
+    return with(post, new PostFacts(true, old.expiresAtMillis, old.expiresAt, old.attributes));
+  }
+
+  /** The same post, with an expiry that comes from the cluster's setting. */
+  public static byte[] expiring(byte[] post, long atMillis) {
+    PostFacts old = of(post, 0);
+    return with(post, new PostFacts(old.replaces, atMillis, "", old.attributes));
+  }
+
+  private static byte[] with(byte[] post, PostFacts facts) {
     return Records.post(
         Records.latE7(post, 0),
         Records.lonE7(post, 0),
         Arrays.copyOfRange(post, Records.wordsFrom(post, 0), Records.wordsTo(post, 0)),
-        new PostFacts(true, old.expiresAtMillis, old.expiresAt, old.attributes),
+        facts,
         Arrays.copyOfRange(post, Records.bodyFrom(post, 0), post.length));
   }
 

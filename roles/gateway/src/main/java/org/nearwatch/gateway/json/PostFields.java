@@ -83,10 +83,8 @@ final class PostFields {
     return expiresAt.charAt(at) - '0';
   }
 
-  /** With an expiry for a post that has none of its own, which may be {@link PostFacts#NEVER}. */
-  PostFacts facts(long otherwiseMillis) {
-    return new PostFacts(
-        false, expires() ? expiresAtMillis : otherwiseMillis, expiresAt, attributes);
+  PostFacts facts() {
+    return new PostFacts(false, expiresAtMillis, expiresAt, attributes);
   }
 
   /**

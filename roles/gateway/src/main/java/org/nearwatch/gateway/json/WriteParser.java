@@ -265,11 +265,10 @@ public final class WriteParser {
           "at most " + Records.MAX_LONG_WORDS_BYTES + " bytes together with their other spellings",
           respelled.length + " bytes or more");
     }
-    Keeping cluster = keeping.get();
     if (postFields.expires()) {
-      cluster.requireStore("expires_at");
+      keeping.get().requireStore("expires_at");
     }
-    PostFacts facts = postFields.facts(cluster.expiryMillis());
+    PostFacts facts = postFields.facts();
     byte[] name = storedName(id);
     byte[] stored = respelled == null ? folded : respelled;
     byte[] whole = Records.post(e7(lat), e7(lon), stored, facts, encodeBody(stored));

@@ -136,8 +136,8 @@ class OptionalFieldsTest {
   @Test
   void aRetryIsKnownWhateverTheOrderOfItsFieldsAndTheClustersExpiry() {
     Write first = post(",\"attributes\":{\"a\":1,\"b\":2}");
-    keeping = new Keeping(Keeping.Store.PRESENT, 5000);
-    Write again = post(",\"attributes\":{\"b\":2,\"a\":1}");
+    Write sent = post(",\"attributes\":{\"b\":2,\"a\":1}");
+    Write again = sent.withPost(PostFacts.expiring(sent.record(), 5000));
     Write other = post(",\"attributes\":{\"b\":2,\"a\":3}");
 
     assertThat(PostFacts.expiresAtMillis(again.record(), 0)).isEqualTo(5000);

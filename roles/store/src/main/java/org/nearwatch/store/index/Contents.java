@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
@@ -283,15 +284,15 @@ public final class Contents {
   /**
    * The merge that is most due, if any is. Only one may be open.
    *
-   * @param purgeBeforeMillis a segment from before this time of day may keep no doc that is gone
+   * @param isOld whether a segment that bears this time of day may keep no doc that is gone
    */
-  public @Nullable Rewrite dueMerge(long largestBytes, long purgeBeforeMillis) {
+  public @Nullable Rewrite dueMerge(long largestBytes, LongPredicate isOld) {
     List<IndexSegment> segments = segments(runs);
     double[] weights = new double[segments.size()];
     for (int i = 0; i < weights.length; i++) {
       IndexSegment segment = segments.get(i);
       double share = 1 - (double) segment.states.gone() / segment.size();
-      if (share <= WORTH_KEEPING || (share < 1 && segment.writtenAtMillis < purgeBeforeMillis)) {
+      if (share <= WORTH_KEEPING || (share < 1 && isOld.test(segment.writtenAtMillis))) {
         return new Rewrite(runs.subList(i, i + 1));
       }
       weights[i] = share * segment.file.length();

@@ -1,0 +1,85 @@
+package org.nearwatch.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.Setting;
+import org.nearwatch.gateway.Problem;
+
+/** No one host's clock removes a post or keeps it, and a wrong one is named. */
+class WrongClocksTest {
+  private static final long LIFETIME_MILLIS = 20_000;
+  private static final long HOUR_MILLIS = 3_600_000;
+
+  /** What a gateway hears of other clocks lags by the way of the news. */
+  private static final long NEWS_MILLIS = 60;
+
+  private final Bazaar bazaar =
+      new Bazaar(settings -> settings.with(Setting.POST_LIFETIME_SECONDS, LIFETIME_MILLIS / 1000));
+  private final Cluster cluster = bazaar.cluster;
+
+  @ParameterizedTest
+  @CsvSource({"GATEWAY,-2", "GATEWAY,2", "LOG,-2", "LOG,2", "STORE,-2", "STORE,2"})
+  void aPostLivesItsTimeThoughOneHostsClockIsWrong(Role role, long hours) {
+    NodeSpec victim = role == Role.LOG ? cluster.log.awaitReady() : cluster.all(role).getFirst();
+    List<NodeSpec> wrong =
+        cluster.all().stream().filter(node -> node.host().equals(victim.host())).toList();
+    wrong.forEach(node -> cluster.machine(node).jumpWallClock(hours * HOUR_MILLIS));
+
+    assertLivesItsTime(1);
+    assertLivesItsTime(2);
+
+    assertThat(bazaar.problems())
+        .singleElement()
+        .asString()
+        .contains(wrong.stream().map(NodeSpec::name).toList())
+        .contains(hours < 0 ? "behind that of most hosts" : "ahead of that of most hosts");
+    wrong.forEach(node -> cluster.machine(node).setWallClockRight());
+    bazaar.heal();
+  }
+
+  @Test
+  void aGatewayThatStartsOnASlowClockTakesNoPostUntilItKnowsTheTime() {
+    cluster.machine(bazaar.gateway).kill();
+    cluster.machine(bazaar.gateway).jumpWallClock(-HOUR_MILLIS);
+    cluster.start(bazaar.gateway);
+    List<Problem> refusals = new ArrayList<>();
+
+    cluster.call(
+        bazaar.gateway, node -> refusals.add(node.write(List.of(Bazaar.lamp(1)), _ -> {})));
+    bazaar.await("readiness", () -> cluster.gateway(bazaar.gateway).whyNotReady() == null);
+
+    assertThat(refusals.getFirst()).hasMessageContaining("clock");
+    assertThat(bazaar.world.wallMillis() - cluster.gateway(bazaar.gateway).clock().millis())
+        .isBetween(0L, NEWS_MILLIS);
+    assertLivesItsTime(1);
+  }
+
+  @Test
+  void oldReportsThatPausedLogNodesReadLateShortenNoLife() {
+    cluster.all(Role.LOG).forEach(log -> cluster.machine(log).setPaused(true));
+    bazaar.world.runFor(LIFETIME_MILLIS);
+    cluster.all(Role.LOG).forEach(log -> cluster.machine(log).setPaused(false));
+
+    for (int look = 0; look < 500; look++) {
+      bazaar.world.runFor(20);
+      assertThat(cluster.gateway(bazaar.gateway).clock().millis())
+          .isEqualTo(bazaar.world.wallMillis());
+    }
+  }
+
+  private void assertLivesItsTime(int lamp) {
+    long sentAt = bazaar.world.nowMillis();
+    bazaar.write(Bazaar.lamp(lamp));
+    String id = Integer.toString(lamp);
+    bazaar.await("its expiry", () -> bazaar.feed.liveAt(id, bazaar.feed.end()).isEmpty());
+    assertThat(bazaar.world.nowMillis() - sentAt)
+        .isBetween(LIFETIME_MILLIS - NEWS_MILLIS, LIFETIME_MILLIS + Recovery.FRESH_MILLIS);
+  }
+}
