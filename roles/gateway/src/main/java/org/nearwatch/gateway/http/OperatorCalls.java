@@ -40,7 +40,7 @@ final class OperatorCalls {
 
   void probe(Exchange exchange, Endpoint endpoint) {
     if (endpoint == Endpoint.HEALTH) {
-      exchange.headers.set("Nearwatch-Time", System.currentTimeMillis());
+      exchange.headers.set("Nearwatch-Time", node.clock().millis());
       exchange.answer(200, "text/plain", "ok\n".getBytes(UTF_8));
       return;
     }
