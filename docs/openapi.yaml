@@ -585,7 +585,7 @@ paths:
       security: []
       responses:
         "200":
-          description: Alive. The Nearwatch-Time header has the gateway's clock in epoch milliseconds.
+          description: Alive. The Nearwatch-Time header has the time in epoch milliseconds, by the gateway's clock unless that is over 1 s from most hosts'.
           content: { text/plain: { schema: { type: string } } }
         "403": { $ref: "#/components/responses/Forbidden" }
         "431": { $ref: "#/components/responses/LongHeaders" }
