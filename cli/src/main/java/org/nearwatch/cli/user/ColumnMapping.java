@@ -2,6 +2,7 @@ package org.nearwatch.cli.user;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.Writer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -11,8 +12,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Decides which of a file's columns, or of an object's members, gives which field of a write. */
 final class ColumnMapping {
@@ -40,6 +43,14 @@ final class ColumnMapping {
           "lon",
           compass("lon(?:g|gitude)?|lng", "e[/_]?w"));
 
+  /** Such a column may also mean something else, as the expiry of a food does. */
+  private static final Map<String, Pattern> LOOKALIKES =
+      Map.of(
+          "expires_at",
+          Pattern.compile("expir.*|valid(?:until|to|through)|ends?(?:at|date)"),
+          "within_m",
+          Pattern.compile("(?:within|radius|(?:max)?distance)(?:m|meters|metres)?"));
+
   /** Objects may each have members of their own, and the terminal must not fill with notes. */
   private static final int MOST_NOTES = 20;
 
@@ -59,7 +70,7 @@ final class ColumnMapping {
     this.kind = kind;
     this.notation = notation;
     this.notes = notes;
-    attributes = new AttributeColumns(notation, this::note);
+    attributes = new AttributeColumns(notation, words -> notes.println(Typed.printable(words)));
     for (String choice : choices) {
       String[] sides = choice.split("=", 2);
       if (sides.length < 2 || !kind.fields().contains(sides[0])) {
@@ -77,12 +88,42 @@ final class ColumnMapping {
         throw new IllegalArgumentException("--column can name only one column for " + sides[0]);
       }
     }
-    paths =
-        chosen.values().stream()
-            .flatMap(List::stream)
-            .filter(name -> name.contains("."))
-            .sorted()
+    paths = chosenNames().stream().filter(name -> name.contains(".")).toList();
+  }
+
+  /**
+   * For an earlier export, which may lack any of today's other columns. An id is taken as it
+   * stands, since an earlier release or other options may have stored it so.
+   */
+  ColumnMapping forIds() {
+    List<String> choices =
+        WriteKind.WITHDRAW.fields().stream()
+            .filter(chosen::containsKey)
+            .map(field -> field + "=" + String.join(",", chosen.getOrDefault(field, List.of())))
             .toList();
+    var asTheyStand = new Notation();
+    asTheyStand.ids = Notation.IdForm.TEXT;
+    return new ColumnMapping(
+        WriteKind.WITHDRAW, choices, asTheyStand, new PrintWriter(Writer.nullWriter()));
+  }
+
+  /** The value of an id, a key or an owner. */
+  String idOf(String name, Cell cell) {
+    return notation.idOf(
+        name, cell.type() == Cell.Type.TABLE ? Typed.trim(cell.text()) : cell.single(name));
+  }
+
+  /** The id of a row that is bad in any way, or null if it has none that can be read. */
+  @Nullable String idIn(List<String> names, List<Cell> cells) {
+    List<Integer> found = sources("id", names);
+    if (found.size() != 1 || cells.get(found.getFirst()).isBlank()) {
+      return null;
+    }
+    try {
+      return idOf("id", cells.get(found.getFirst()));
+    } catch (IllegalArgumentException _) {
+      return null;
+    }
   }
 
   /** Whether these could be a table's header. */
@@ -93,6 +134,11 @@ final class ColumnMapping {
   /** Whether these give neither a latitude nor a longitude. */
   boolean lacksPlace(List<String> names) {
     return sources("lat", names).isEmpty() && sources("lon", names).isEmpty();
+  }
+
+  /** All the names that {@code --column} gives, in lower case. */
+  List<String> chosenNames() {
+    return chosen.values().stream().flatMap(List::stream).sorted().toList();
   }
 
   /** The chosen names that may lead into an object, as {@code seller.lat} does. */
@@ -139,6 +185,7 @@ final class ColumnMapping {
    */
   RowLayout of(long line, List<String> names, boolean isLocated) throws IOException {
     refuseSavedSearches(line, names);
+    askAboutExpiry(line, names);
     Set<String> seen = new HashSet<>();
     for (String name : names) {
       if (!seen.add(name)) {
@@ -154,6 +201,9 @@ final class ColumnMapping {
         throw new IllegalArgumentException(
             "%s is given twice, by %s; keep one, or choose with --column %1$s=NAME"
                 .formatted(field, columns.stream().map(names::get).toList()));
+      }
+      if (columns.isEmpty() && !chosen.containsKey(field)) {
+        noteLookalike(field, names);
       }
       sources.put(field, columns);
       columns.forEach(column -> fields.set(column, field));
@@ -194,6 +244,31 @@ final class ColumnMapping {
             .formatted(field, letters));
   }
 
+  /** Version 0.4.0 put such a column into data, so to read it unasked would edit every post. */
+  private void askAboutExpiry(long line, List<String> names) throws Refusal {
+    if (kind == WriteKind.PUT && !chosen.containsKey("expires_at")) {
+      for (int column : sources("expires_at", names)) {
+        if (!plain(names.get(column)).equals("expires_at")) {
+          throw new Refusal(
+              line,
+              ("%s may be the posts' expiry; add --column 'expires_at=%1$s', or to keep it in data,"
+                      + " --column expires_at=")
+                  .formatted(names.get(column)));
+        }
+      }
+    }
+  }
+
+  private void noteLookalike(String field, List<String> names) {
+    Pattern like = LOOKALIKES.get(field);
+    for (String name : names) {
+      if (like != null && like.matcher(lettersOf(name)).matches()) {
+        note(
+            "%s is not used as %s; if it is that, add --column '%2$s=%1$s'".formatted(name, field));
+      }
+    }
+  }
+
   /** Posts are public and stay for good, and a saved search tells where somebody lives. */
   private void refuseSavedSearches(long line, List<String> names) throws IOException {
     if (kind.isPost()
@@ -219,6 +294,8 @@ final class ColumnMapping {
       columns.addAll(called("description", names));
     } else if (columns.isEmpty() && field.equals("key")) {
       columns.addAll(called("id", names));
+    } else if (columns.isEmpty() && field.contains("_")) {
+      columns.addAll(unchosen(names, name -> lettersOf(name).equals(lettersOf(field))));
     }
     return columns;
   }
@@ -232,11 +309,14 @@ final class ColumnMapping {
 
   /** The columns with this name or another name for it, but none that is chosen for a field. */
   List<Integer> called(String field, List<String> names) {
+    return unchosen(names, name -> OTHER_NAMES.getOrDefault(name, name).equals(field));
+  }
+
+  private List<Integer> unchosen(List<String> names, Predicate<String> fits) {
     List<Integer> columns = new ArrayList<>();
     for (int column = 0; column < names.size(); column++) {
       String name = plain(names.get(column));
-      if (OTHER_NAMES.getOrDefault(name, name).equals(field)
-          && chosen.values().stream().noneMatch(taken -> taken.contains(name))) {
+      if (fits.test(name) && chosen.values().stream().noneMatch(taken -> taken.contains(name))) {
         columns.add(column);
       }
     }
@@ -270,6 +350,11 @@ final class ColumnMapping {
 
   private static boolean joinsColumns(String field) {
     return field.equals("text") || field.equals("keywords") || field.equals("attributes");
+  }
+
+  /** The same for {@code Expires At}, {@code expiresAt} and {@code expires_at}. */
+  private static String lettersOf(String name) {
+    return plain(name).replaceAll("[\\s\\h_.()-]", "");
   }
 
   static String plain(String name) {

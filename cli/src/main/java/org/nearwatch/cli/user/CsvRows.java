@@ -29,10 +29,6 @@ final class CsvRows {
   /** Far more than a write can hold. It bounds memory after a quote that is never closed. */
   private static final int MOST_CHARS_OF_A_ROW = 4 << 20;
 
-  /** Where a number belongs, these can only say that there is none. */
-  private static final Pattern NO_VALUE =
-      Pattern.compile("(?i)#?n/?a|#[a-z/0]++[!?]|nan|null|nil|none|unknown|missing|\\\\N|[-?]*+");
-
   private static final Pattern RULE = Pattern.compile("[-=+:]{3,}+");
 
   private final FileText text;
@@ -46,6 +42,8 @@ final class CsvRows {
   private Footer footer = new Footer();
   private @Nullable Line lastRow;
   private boolean hasStrayQuote;
+  private long rows;
+  private Ending.Mark lastMark = Ending.Mark.NOTHING;
 
   /** Without a sink, it only checks. */
   private CsvRows(
@@ -65,24 +63,25 @@ final class CsvRows {
   }
 
   /** Quotes are text if they cannot be read as quoting, and the table is sound without. */
-  static void read(FileText text, ColumnMapping columns, SyntaxMarks marks, Rows.Sink sink)
+  static Rows.Checked check(FileText text, ColumnMapping columns, SyntaxMarks marks)
       throws IOException, InterruptedException {
-    boolean quotes = marks.quotes != SyntaxMarks.Quotes.TEXT;
-    var check = new CsvRows(text, columns, marks, quotes, null);
+    var check = new CsvRows(text, columns, marks, marks.quotes != SyntaxMarks.Quotes.TEXT, null);
     List<String> faults = check.pass();
+    boolean quotes =
+        marks.quotes == null ? !check.hasStrayQuote : marks.quotes != SyntaxMarks.Quotes.TEXT;
     if (check.hasStrayQuote && marks.quotes == null) {
-      quotes = false;
-      var plain = new CsvRows(text, columns, marks, quotes, null);
-      List<String> plainFaults = plain.pass();
+      check = new CsvRows(text, columns, marks, quotes, null);
+      List<String> plainFaults = check.pass();
       // Its only faults may be questions of its own, which are then the ones to ask.
-      faults = plain.faults.isEmpty() && !plain.dialect.seemsQuoted() ? plainFaults : faults;
+      faults = check.faults.isEmpty() && !check.dialect.seemsQuoted() ? plainFaults : faults;
     }
     if (!faults.isEmpty()) {
       throw new Refusal(faults);
     }
-    if (!new CsvRows(text, columns, marks, quotes, sink).pass().isEmpty()) {
-      throw new IOException("the file was changed while it was being sent");
-    }
+    return new Rows.Checked(
+        text,
+        new Ending(check.lastMark, check.rows, null),
+        sink -> new CsvRows(text, columns, marks, quotes, sink).pass());
   }
 
   /** Returns what refuses the file. */
@@ -95,7 +94,7 @@ final class CsvRows {
     long line = header.lastLine() + 1;
     try {
       for (long last = line; ; line = header.lastLine() + parser.getCurrentLineNumber() + 1) {
-        if (faults.size() >= (sink == null ? MOST_FAULTS : 1)) {
+        if (faults.size() >= MOST_FAULTS) {
           faults.add("the lines from " + line + " on were not checked");
           return faults;
         } else if (!records.hasNext()) {
@@ -150,6 +149,7 @@ final class CsvRows {
     } else if (!footer.takes(line)) {
       refuseFooter();
       footer.countRow();
+      rows++;
       lastRow = line;
       if (misfit != null) {
         fault(number, misfit);
@@ -161,7 +161,7 @@ final class CsvRows {
       } else if (sink == null) {
         dialect.notice(line, record, layout);
       } else {
-        send(number, dialect.cellsOf(record), sink);
+        send(number, dialect.cellsOf(record, columns.notation.missing), sink);
       }
     }
   }
@@ -170,10 +170,8 @@ final class CsvRows {
       throws IOException, InterruptedException {
     try {
       to.accept(layout.read(line, cells));
-    } catch (Rows.BadPost e) {
-      to.reject(line, e);
     } catch (IllegalArgumentException e) {
-      to.reject(line, String.valueOf(e.getMessage()));
+      to.reject(line, columns.idIn(layout.names(), cells), String.valueOf(e.getMessage()));
     }
   }
 
@@ -218,7 +216,7 @@ final class CsvRows {
   }
 
   private static void checkDegrees(String field, String cell, int most) {
-    if ((Typed.isBareDecimal(cell) || !NO_VALUE.matcher(Typed.trim(cell)).matches())
+    if ((Typed.isBareDecimal(cell) || !isNoValue(Typed.trim(cell)))
         && Math.abs(Typed.degrees(field, cell).doubleValue()) > most) {
       throw new IllegalArgumentException(
           "%s must be from -%d to %2$d, got %s%s"
@@ -226,21 +224,28 @@ final class CsvRows {
     }
   }
 
+  private static boolean isNoValue(String cell) {
+    return Missing.isMark(cell) || Missing.isError(cell);
+  }
+
   /** A row without a location may have the words "lat" and "long" for its text and keyword. */
   private boolean isHeader(Line line) {
     return placeIn(line).stream()
             .map(Typed::trim)
-            .noneMatch(
-                cell ->
-                    Typed.isDegrees(cell) || (!cell.isEmpty() && NO_VALUE.matcher(cell).matches()))
+            .noneMatch(cell -> Typed.isDegrees(cell) || (!cell.isEmpty() && isNoValue(cell)))
         && columns.hasPlace(Header.names(line.cells()));
   }
 
+  /** A text may well have a line of whole numbers, such as sizes, but degrees have decimals. */
   private boolean enclosesRows(Line line) {
     return String.join(delimiter(), line.cells())
             .lines()
             .map(part -> new Line(0, List.of(part.split(Pattern.quote(delimiter())))))
             .filter(part -> degreesIn(part) == 2)
+            .filter(
+                part ->
+                    dialect.isSeldomQuoted()
+                        || placeIn(part).stream().allMatch(cell -> cell.matches(".*\\d[.,]\\d.*")))
             .count()
         > 1;
   }
@@ -250,6 +255,14 @@ final class CsvRows {
       refuseFooter();
     }
     skipFooter();
+    if (!footer.lines.isEmpty()) {
+      lastMark = Ending.Mark.FOOTER;
+    } else if (rest.endsLine) {
+      lastMark = Ending.Mark.END_OF_ROW;
+    }
+    if (rest.endsInZero) {
+      fault(lastLine, "the file ends in zero bytes, as when its writer's machine has crashed");
+    }
     // gzip is no proof of a whole input, since it ends properly when its own input dies.
     if (text.mayBeCut && !rest.endsLine) {
       fault(
@@ -315,6 +328,7 @@ final class CsvRows {
   private static final class Rest extends FilterReader {
     int charsOfRow;
     boolean endsLine = true;
+    boolean endsInZero;
 
     Rest(Reader in) {
       super(in);
@@ -326,6 +340,7 @@ final class CsvRows {
       if (count > 0) {
         char last = into[offset + count - 1];
         endsLine = last == '\n' || last == '\r';
+        endsInZero = last == 0;
         charsOfRow += count;
       }
       if (charsOfRow > MOST_CHARS_OF_A_ROW) {

@@ -3,10 +3,15 @@ package org.nearwatch.cli.user;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.nearwatch.client.Json;
+import org.nearwatch.client.Match;
 import org.nearwatch.client.Nearwatch;
 import org.nearwatch.client.Receipt;
 import org.nearwatch.feed.Write;
@@ -17,10 +22,15 @@ import org.nearwatch.gateway.json.Line;
 import org.nearwatch.gateway.json.WriteParser;
 
 /** Where writes go: to a cluster, or in a dry run only through a gateway's checks. */
-sealed interface Destination {
+interface Destination {
   CompletableFuture<Receipt> send(WriteKind kind, ObjectNode fields) throws InterruptedException;
 
   CompletableFuture<Receipt> withdraw(String id) throws InterruptedException;
+
+  /** The fields of the live post with this id, as they were spelled. Any thread may ask. */
+  Optional<ObjectNode> livePost(String id) throws InterruptedException;
+
+  Instant time() throws InterruptedException;
 
   record Cluster(Nearwatch client) implements Destination {
     @Override
@@ -30,12 +40,44 @@ sealed interface Destination {
         case POST -> client.post(fields);
         case PUT -> client.put(fields);
         case SUBSCRIBE -> client.subscribe(fields);
+        case WITHDRAW -> withdraw(fields.path("id").asText());
       };
     }
 
     @Override
     public CompletableFuture<Receipt> withdraw(String id) throws InterruptedException {
       return client.withdraw(id);
+    }
+
+    @Override
+    public Optional<ObjectNode> livePost(String id) throws InterruptedException {
+      // No path can name the ids that are dots.
+      return (Ids.canBeStored(id) && !id.matches("\\.\\.?"))
+          ? client.livePost(id).map(Cluster::fieldsOf)
+          : Optional.empty();
+    }
+
+    private static ObjectNode fieldsOf(Match post) {
+      ObjectNode fields =
+          Json.MAPPER
+              .createObjectNode()
+              .put("id", post.id())
+              .put("lat", BigDecimal.valueOf(post.lat()))
+              .put("lon", BigDecimal.valueOf(post.lon()));
+      fields.put("text", post.text()).put("expires_at", post.expiresAt()).removeNulls();
+      post.keywords().forEach(keyword -> fields.withArrayProperty("keywords").add(keyword));
+      if (post.attributesJson() != null) {
+        fields.putRawValue("attributes", new RawValue(post.attributesJson()));
+      }
+      if (post.dataJson() != null) {
+        fields.putRawValue("data", new RawValue(post.dataJson()));
+      }
+      return fields;
+    }
+
+    @Override
+    public Instant time() throws InterruptedException {
+      return client.time();
     }
   }
 
@@ -58,6 +100,16 @@ sealed interface Destination {
     @Override
     public CompletableFuture<Receipt> withdraw(String id) {
       return CompletableFuture.completedFuture(new Receipt(id, 0, false, 0, true));
+    }
+
+    @Override
+    public Optional<ObjectNode> livePost(String id) {
+      return Optional.empty();
+    }
+
+    @Override
+    public Instant time() {
+      return Instant.now();
     }
 
     /** With {@code mayRepeat}, it is answered as the log answers a name that it has had before. */

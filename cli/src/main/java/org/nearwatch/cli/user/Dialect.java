@@ -16,7 +16,7 @@ import org.nearwatch.cli.user.Header.Line;
  * otherwise, and has the user asked.
  */
 final class Dialect {
-  private static final String NULL = "NULL";
+  static final String NULL = "NULL";
 
   /** Databases write it for a missing value, and nobody writes it as a whole text. */
   private static final String ESCAPED_NULL = "\\N";
@@ -72,12 +72,14 @@ final class Dialect {
   }
 
   /** A missing value is an empty cell. */
-  List<Cell> cellsOf(CSVRecord record) {
+  List<Cell> cellsOf(CSVRecord record, @Nullable List<String> otherMarks) {
     String missing = escapes() ? Escapes.MISSING : ESCAPED_NULL;
     List<Cell> cells = new ArrayList<>(record.size());
     for (String value : record.values()) {
       boolean isMissing =
-          value == null ? marks.nulls != SyntaxMarks.Null.TEXT : value.equals(missing);
+          value == null
+              ? marks.nulls != SyntaxMarks.Null.TEXT
+              : (value.equals(missing) || (otherMarks != null && otherMarks.contains(value)));
       cells.add(new Cell(isMissing ? "" : textOf(value), Cell.Type.TABLE));
     }
     return cells;
@@ -87,12 +89,16 @@ final class Dialect {
     return value == null ? NULL : value.replace(Escapes.MISSING, ESCAPED_NULL);
   }
 
-  /** Programs that write tabs or bars seldom quote, so two stray quotes can join their rows. */
+  /** In a table whose program does not quote, two stray quotes join the rows between them. */
   boolean mayEncloseRows(Line line) {
     return quotes
         && marks.quotes == null
-        && "\t|".contains(base.getDelimiterString())
         && line.cells().stream().anyMatch(cell -> cell.contains("\n") || cell.contains("\r"));
+  }
+
+  /** Programs that write tabs or bars seldom quote, and others mostly do. */
+  boolean isSeldomQuoted() {
+    return "\t|".contains(base.getDelimiterString());
   }
 
   /** More of the cure for a row with the wrong number of cells. */

@@ -43,7 +43,6 @@ final class FileImport extends Import {
       throws IOException {
     super(destination, reader, records, out, err);
     this.run = run;
-    boolean isDry = destination instanceof Destination.DryRun;
     names =
         new RowNames(
             destination, reader.columns().kind, records, run, resumes && !isDry, this::tellName);

@@ -4,13 +4,19 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.cli.user.JsonSyntax.Members;
 
 /** GeoJSON's features as rows: the point is the location, and the properties are the columns. */
 final class GeoJson {
   /** The names of longitude and latitude on WGS 84, the only system that RFC 7946 allows. */
   private static final Pattern DEGREES = Pattern.compile("CRS:?84|\\b4326\\b");
+
+  /** The members in which ArcGIS, WFS and OGC API servers tell of further pages. */
+  static final Set<String> OF_PAGES =
+      Set.of("exceededTransferLimit", "properties", "numberMatched", "totalFeatures", "links");
 
   private GeoJson() {}
 
@@ -69,13 +75,28 @@ final class GeoJson {
 
   /** Gives a row the location of its feature's point, which has the longitude first. */
   static void locate(Members feature, Rows.Row row) {
-    try {
-      List<Cell> point = point(JsonSyntax.members(feature.get("geometry")));
-      row.fields().put("lat", Typed.degrees("lat", point.get(1).text()));
-      row.fields().put("lon", Typed.degrees("lon", point.get(0).text()));
-    } catch (IllegalArgumentException e) {
-      throw Rows.BadPost.of(row.fields(), e);
+    List<Cell> point = point(JsonSyntax.members(feature.get("geometry")));
+    row.fields().put("lat", Typed.degrees("lat", point.get(1).text()));
+    row.fields().put("lon", Typed.degrees("lon", point.get(0).text()));
+  }
+
+  /** What shows that a collection with these other members is one page of several, if anything. */
+  static @Nullable String signOfMoreRows(Members collection, long rows) {
+    for (Members each : List.of(collection, JsonSyntax.members(collection.get("properties")))) {
+      if (each.get("exceededTransferLimit").text().equals("true")) {
+        return "exceededTransferLimit";
+      }
     }
+    for (String name : List.of("numberMatched", "totalFeatures")) {
+      String count = collection.get(name).text();
+      if (count.matches("\\d{1,18}")) {
+        return Long.parseLong(count) > rows ? name + " " + count : null;
+      }
+    }
+    return JsonSyntax.elements(collection.get("links")).stream()
+            .anyMatch(link -> JsonSyntax.members(link).get("rel").text().matches("next|prev"))
+        ? "a link to another page"
+        : null;
   }
 
   /** The longitude and the latitude, and perhaps a height. */

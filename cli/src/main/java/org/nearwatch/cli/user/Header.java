@@ -50,7 +50,7 @@ record Header(CSVFormat format, long line, long lastLine, List<String> names, Li
       }
       searches.removeIf(search -> search.above.size() == WITHIN_RECORDS);
     }
-    throw new IOException(
+    throw new Refusal(
         "found neither JSON objects nor a header row with lat and lon; name the columns "
             + String.join(", ", columns.kind.fields())
             + ", or give their names with --column lat=NAME --column lon=NAME");

@@ -9,18 +9,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.zip.ZipException;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.client.Json;
 
 /** Sends a file's rows, once {@link Rows} has checked it. A bad row then fails alone. */
 abstract sealed class Import implements Rows.Sink permits FileImport, ReplacingImport {
   final Outcomes outcomes;
   final PrintWriter err;
+  final Rows reader;
+  final Path folder;
+  final boolean isDry;
 
   /** How many have been read, good or bad. */
   long rows;
 
-  private final Rows reader;
-  private final Path folder;
   private long lastLine;
 
   /** A pipe's content is kept in {@code folder} while it is checked. */
@@ -28,8 +30,12 @@ abstract sealed class Import implements Rows.Sink permits FileImport, ReplacingI
     this.reader = reader;
     this.folder = folder;
     this.err = err;
-    outcomes =
-        new Outcomes(reader.columns().kind, destination instanceof Destination.DryRun, out, err);
+    isDry = destination instanceof Destination.DryRun;
+    outcomes = new Outcomes(reader.columns().kind, isDry, out, err);
+  }
+
+  FileText open(Path file) throws IOException {
+    return FileText.of(file);
   }
 
   /** Sends the row that was counted last. */
@@ -52,25 +58,31 @@ abstract sealed class Import implements Rows.Sink permits FileImport, ReplacingI
     }
     boolean isStandard = file.toString().equals("-");
     boolean isPipe = !Files.isRegularFile(isStandard ? Path.of("/dev/stdin") : file);
+    boolean isRead = false;
     try {
       if (isStandard || isPipe) {
         try (InputStream bytes = isStandard ? System.in : Files.newInputStream(file)) {
           reader.read(bytes, isPipe, folder, this);
         }
       } else {
-        reader.read(file, this);
+        try (FileText text = open(file)) {
+          reader.read(text, this);
+        }
       }
+      isRead = true;
       end();
     } catch (Refusal e) {
       outcomes.await();
       err.println(e.getMessage());
       err.println(
-          rows == 0 ? "the file is refused, and nothing was sent" : "the rest was not read");
+          (rows == 0 || isRead)
+              ? "the file is refused, and nothing was sent"
+              : "the rest was not read");
       return 1;
     } catch (CharacterCodingException e) {
       throw new IOException("the input" + where() + " " + Rows.NOT_UTF_8, e);
     } catch (ZipException | EOFException e) {
-      throw new IOException(file + " is a gzip file that is cut short or damaged" + where(), e);
+      throw new IOException(file + " " + WholeGzip.DAMAGED + where(), e);
     } finally {
       finish();
     }
@@ -94,7 +106,8 @@ abstract sealed class Import implements Rows.Sink permits FileImport, ReplacingI
   }
 
   @Override
-  public void reject(long line, String cause) throws IOException, InterruptedException {
+  public void reject(long line, @Nullable String id, String cause)
+      throws IOException, InterruptedException {
     count(line);
     var row = new Rows.Row(line, Json.MAPPER.createObjectNode(), Json.MAPPER.createObjectNode());
     refuse(rows, row, cause);

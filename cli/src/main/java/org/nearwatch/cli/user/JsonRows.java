@@ -1,15 +1,16 @@
 package org.nearwatch.cli.user;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.apache.commons.io.input.BoundedReader;
 import org.apache.commons.io.input.CloseShieldReader;
@@ -49,11 +50,19 @@ final class JsonRows {
   private final @Nullable Sink sink;
   private final Map<Shape, RowLayout> layouts = new HashMap<>();
 
+  /** The names that {@code --column} gives, and that no row has had so far. */
+  private final Set<String> unseen;
+
+  private long rows;
+  private @Nullable String moreRows;
+  private boolean isLive;
+
   /** Without a sink, it only looks for what refuses the whole file. */
   JsonRows(BufferedReader in, ColumnMapping columns, @Nullable Sink sink) {
     this.in = in;
     this.columns = columns;
     this.sink = sink;
+    unseen = new TreeSet<>(columns.chosenNames());
   }
 
   /**
@@ -68,7 +77,7 @@ final class JsonRows {
     while (length < PEEK_CHARS && UNDECIDED.matcher(start).matches()) {
       int more = in.read(peeked, length, PEEK_CHARS - length);
       if (more < 0 && start.isEmpty()) {
-        throw new IOException("the file is empty");
+        throw new Refusal("the file is empty");
       } else if (more < 0) {
         break;
       }
@@ -80,6 +89,27 @@ final class JsonRows {
       return Form.ARRAY;
     }
     return OBJECT.matcher(start).lookingAt() ? formOfObjects(in) : null;
+  }
+
+  /** Reads all, with no sink. */
+  Ending check(Form form) throws IOException, InterruptedException {
+    read(form);
+    if (!layouts.isEmpty() && !unseen.isEmpty()) {
+      throw new Refusal("no row has a member called " + describeUnseen());
+    }
+    boolean isList = form == Form.ARRAY || form == Form.COLLECTION;
+    return new Ending(isList ? Ending.Mark.END_OF_LIST : Ending.Mark.END_OF_ROW, rows, moreRows);
+  }
+
+  /** Reads rows that could not be checked first. */
+  void readLive(Form form) throws IOException, InterruptedException {
+    isLive = true;
+    read(form);
+  }
+
+  private String describeUnseen() {
+    return String.join(" or ", unseen)
+        + ", which --column names; one inside another is named by its path, as in offer.price";
   }
 
   void read(Form form) throws IOException, InterruptedException {
@@ -127,6 +157,7 @@ final class JsonRows {
         Members object = objectOrNull(parser);
         take(number, parser.nextToken() == null ? object : null);
       } catch (JsonProcessingException e) {
+        rows++;
         reject(number, "each line must be one whole JSON object, but " + JsonSyntax.slip(e));
       }
     }
@@ -157,15 +188,19 @@ final class JsonRows {
   }
 
   private void readCollection(JsonParser parser) throws IOException, InterruptedException {
+    var others = new Members(new ArrayList<>(), new ArrayList<>());
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       if (parser.nextToken() == JsonToken.START_ARRAY && name.equals("features")) {
         readArray(parser);
       } else if (name.equals("crs")) {
         GeoJson.checkSystem(parser.currentTokenLocation().getLineNr(), Cell.of(parser));
+      } else if (GeoJson.OF_PAGES.contains(name)) {
+        others.add(name, Cell.of(parser));
       } else {
         parser.skipChildren();
       }
     }
+    moreRows = GeoJson.signOfMoreRows(others, rows);
   }
 
   private void readArray(JsonParser parser) throws IOException, InterruptedException {
@@ -187,17 +222,26 @@ final class JsonRows {
   }
 
   private void take(long line, @Nullable Members object) throws IOException, InterruptedException {
+    rows++;
     if (object == null) {
       reject(line, "each row must be one JSON object");
       return;
     }
+    boolean isFeature = GeoJson.isFeature(object);
+    Members members = isFeature ? GeoJson.columns(object) : object;
+    Nested.addChosen(members, columns);
+    if (!unseen.isEmpty()) {
+      members.names().forEach(name -> unseen.remove(ColumnMapping.plain(name)));
+      if (isLive && rows == 1 && !unseen.isEmpty()) {
+        columns.note("the first row has no member called " + describeUnseen());
+      }
+    }
     try {
-      boolean isFeature = GeoJson.isFeature(object);
       if (isFeature) {
         GeoJson.checkSystemOf(line, object);
+      } else {
+        removeOp(members);
       }
-      Members members = isFeature ? GeoJson.columns(object) : withoutOp(object);
-      Nested.addChosen(members, columns);
       if (!isFeature && isUnplaced(members.names())) {
         Nested.addPlace(members, columns, line);
       }
@@ -209,16 +253,17 @@ final class JsonRows {
         }
         sink.accept(row);
       }
-    } catch (Rows.BadPost e) {
-      requireNonNull(sink).reject(line, e);
     } catch (IllegalArgumentException e) {
-      reject(line, String.valueOf(e.getMessage()));
+      if (sink != null) {
+        sink.reject(
+            line, columns.idIn(members.names(), members.cells()), String.valueOf(e.getMessage()));
+      }
     }
   }
 
   private void reject(long line, String cause) throws IOException, InterruptedException {
     if (sink != null) {
-      sink.reject(line, cause);
+      sink.reject(line, null, cause);
     }
   }
 
@@ -241,7 +286,7 @@ final class JsonRows {
   }
 
   /** A line of a batch names its kind, which must be this command's. */
-  private Members withoutOp(Members object) {
+  private void removeOp(Members object) {
     int at = object.names().indexOf("op");
     if (at >= 0) {
       object.names().remove(at);
@@ -251,6 +296,5 @@ final class JsonRows {
             "op must be \"%s\" here, got %s".formatted(columns.kind.op(), op.json()));
       }
     }
-    return object;
   }
 }

@@ -33,16 +33,20 @@ final class ListCell {
 
   private ListCell() {}
 
+  static boolean isList(String text) {
+    return OF_STRINGS.matcher(text).matches() || OF_WORDS.matcher(text).matches();
+  }
+
   /**
    * The elements, or null if the text is no list.
    *
    * @throws IllegalArgumentException if it looks like a list, and cannot be read as one
    */
   static @Nullable List<Cell> elements(String name, String text) {
-    boolean hasStrings = OF_STRINGS.matcher(text).matches();
-    if (!hasStrings && !OF_WORDS.matcher(text).matches()) {
+    if (!isList(text)) {
       return null;
     }
+    boolean hasStrings = OF_STRINGS.matcher(text).matches();
     String inside = text.substring(text.startsWith("c") ? 2 : 1, text.length() - 1);
     try {
       return hasStrings ? strings(inside) : words(inside);

@@ -1,23 +1,34 @@
 package org.nearwatch.cli.user;
 
+import static java.util.stream.Collectors.joining;
+
 import java.math.BigDecimal;
-import java.time.DateTimeException;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.time.LocalTime;
 import java.time.ZoneId;
-import java.time.format.DateTimeFormatter;
-import java.util.Locale;
+import java.util.Currency;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** Reads amounts and times as exports write them. What they leave open, the user must say. */
+/** Reads values as exports write them. What they leave open, the user must say. */
 final class Notation {
   enum Decimal {
     POINT,
     COMMA
+  }
+
+  enum Dates {
+    DMY,
+    MDY,
+    YMD,
+    SECONDS,
+    MILLISECONDS,
+    SPREADSHEET
+  }
+
+  enum IdForm {
+    TEXT
   }
 
   private static final Pattern WITH_POINT = amount("[,' ’]", "\\.");
@@ -26,10 +37,27 @@ final class Notation {
   /** A double has no more. A longer number is a code, such as a serial number. */
   private static final int MOST_DIGITS = 15;
 
-  private static final Pattern TIME =
+  /** A sign such as € or R$, a code such as USD, or a usual short form. */
+  private static final String CURRENCY =
+      Currency.getAvailableCurrencies().stream()
+          .map(Currency::getCurrencyCode)
+          .sorted()
+          .collect(
+              joining(
+                  "|",
+                  "(?:[A-Z]{0,2} ?\\p{Sc}|",
+                  "|(?iu:euros?|eur|usd|kr|zł|kč|fr|lei|rs|rp|руб|грн|лв)\\.?|Ft|TL|[円元원])"));
+
+  private static final Pattern WITH_CURRENCY =
       Pattern.compile(
-          "(\\d{4}-\\d\\d-\\d\\d)(?:[T ](\\d\\d:\\d\\d(?::\\d\\d(?:\\.\\d{1,9})?)?)"
-              + " ?(Z|UTC|GMT|[-+]\\d\\d(?::?\\d\\d)?)?)?");
+          "(-?)(%s?) ?\\+?(-?[.,]?\\d[\\d.,' ’]*?(?:[eE][-+]\\d\\d?)?)(?:[.,]--?)? ?(%1$s?)"
+              .formatted(CURRENCY));
+
+  /** India groups by two digits above the thousands. */
+  private static final Pattern LAKHS = Pattern.compile("\\d\\d?(?:,\\d\\d)+,\\d{3}(?:\\.\\d+)?");
+
+  /** Far more than any amount has. It bounds what the patterns cost. */
+  private static final int MOST_CHARS = 64;
 
   @Option(
       names = "--decimal",
@@ -41,6 +69,27 @@ final class Notation {
       names = "--zone",
       description = "The time zone of expiries that name none, such as UTC or Europe/Berlin.")
   @Nullable ZoneId zone;
+
+  @Option(
+      names = "--dates",
+      paramLabel = "FORM",
+      description =
+          "How to read expiries that do not show it: dmy, mdy, ymd, seconds, milliseconds or"
+              + " spreadsheet.")
+  @Nullable Dates dates;
+
+  @Option(
+      names = "--ids",
+      paramLabel = "text",
+      description = "Take ids as they stand, even those like NA, 71.0 or 4.1E+12.")
+  @Nullable IdForm ids;
+
+  @Option(
+      names = "--missing",
+      paramLabel = "MARK",
+      split = ",",
+      description = "What a table has for a missing value, such as NA; '' if all such are text.")
+  @Nullable List<String> missing;
 
   private static Pattern amount(String between, String mark) {
     return Pattern.compile(
@@ -55,7 +104,13 @@ final class Notation {
    * @throws IllegalArgumentException if its mark could be a decimal one, or stand between thousands
    */
   @Nullable BigDecimal amountOf(String name, String text) {
-    String plain = Typed.plain(text);
+    return amountOf(name, text, Typed.plain(text));
+  }
+
+  private @Nullable BigDecimal amountOf(String name, String text, String plain) {
+    if (plain.length() > MOST_CHARS) {
+      return null;
+    }
     BigDecimal byPoint = read(WITH_POINT.matcher(plain));
     BigDecimal byComma = read(WITH_COMMA.matcher(plain));
     if (byPoint == null || byComma == null || byPoint.compareTo(byComma) == 0) {
@@ -81,27 +136,50 @@ final class Notation {
     return new BigDecimal(number + (parts.group(4) == null ? "" : parts.group(4)));
   }
 
-  /** A time as RFC 3339 has it. A day without a time lasts to its end. */
-  String timeOf(String name, String text) {
-    Matcher parts = TIME.matcher(Typed.plain(text).toUpperCase(Locale.ROOT));
-    String mistake = "%s must be a time such as 2030-01-31T18:00:00Z, got \"%s\"";
-    if (!parts.matches()) {
-      throw new IllegalArgumentException(mistake.formatted(name, text));
+  /**
+   * The same as {@link #amountOf}, in a column that is known to hold numbers. So it also takes
+   * {@code 79.90 USD}, {@code Fr. 80.-}, {@code .5} and {@code 007}.
+   */
+  @Nullable BigDecimal numberIn(String name, String text) {
+    Matcher parts = withCurrency(text);
+    if (parts == null) {
+      return null;
     }
-    try {
-      ZoneId in = parts.group(3) == null ? zone : ZoneId.of(parts.group(3));
-      if (in == null) {
-        throw new IllegalArgumentException(
-            "%s names no time zone, got \"%s\"; add one, as in --zone UTC".formatted(name, text));
-      }
-      LocalDate day = LocalDate.parse(parts.group(1));
-      LocalDateTime time =
-          parts.group(2) == null
-              ? day.atTime(23, 59, 59)
-              : day.atTime(LocalTime.parse(parts.group(2)));
-      return DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(time.atZone(in));
-    } catch (DateTimeException e) {
-      throw new IllegalArgumentException(mistake.formatted(name, text), e);
+    String digits =
+        (parts.group(1) + parts.group(3))
+            .replaceFirst("^(-?)0+(?=\\d)", "$1")
+            .replaceFirst("^(-?)(?=[.,])", "$1\\0");
+    return amountOf(name, text, LAKHS.matcher(digits).matches() ? digits.replace(",", "") : digits);
+  }
+
+  /** Whether it is a number with its currency. A model such as TOP10 is none. */
+  static boolean isMoney(String text) {
+    return !currencyIn(text).isEmpty() && !text.matches("[A-Za-z0-9]*+");
+  }
+
+  /** Empty unless the text is an amount that has one. */
+  static String currencyIn(String text) {
+    Matcher parts = Typed.isBareDecimal(text) ? null : withCurrency(text);
+    return parts == null ? "" : parts.group(2) + parts.group(4);
+  }
+
+  private static @Nullable Matcher withCurrency(String text) {
+    Matcher parts = WITH_CURRENCY.matcher(Typed.plain(text));
+    return text.length() <= MOST_CHARS && parts.matches() ? parts : null;
+  }
+
+  /** See {@link Times#read}. */
+  @Nullable String timeOf(String name, String text) {
+    return new Times(name, text, dates, zone).read();
+  }
+
+  /** An id, a key or an owner, unless the text seems to stand in the place of one. */
+  String idOf(String name, String text) {
+    String meaning = ids == null ? Ids.otherMeaningOf(text) : null;
+    if (meaning != null) {
+      throw new IllegalArgumentException(
+          "%s is \"%s\", which looks like %s; %s".formatted(name, text, meaning, Ids.CURE));
     }
+    return text;
   }
 }

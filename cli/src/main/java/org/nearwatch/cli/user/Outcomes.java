@@ -40,7 +40,7 @@ final class Outcomes {
     }
 
     String place() {
-      return "line " + line + (isOfPreviousExport() ? " of the previous export" : "");
+      return isOfPreviousExport() ? "the withdrawal of " + label.get("id") : "line " + line;
     }
   }
 
@@ -60,6 +60,7 @@ final class Outcomes {
   private long repeated;
   private long rejected;
   private boolean inDoubt;
+  private boolean hasWithdrawnAll = true;
   private long reportedAtNanos = System.nanoTime();
   private volatile boolean mayHaveStored;
 
@@ -90,7 +91,7 @@ final class Outcomes {
     add(new Pending(row.line(), label, receipt));
   }
 
-  /** The same, for an id that only the previous export has, on this line. */
+  /** The same, for an id that only an earlier export has, on this line or, in a ledger, on 0. */
   void addWithdrawal(long line, String id, CompletableFuture<Receipt> receipt)
       throws IOException, InterruptedException {
     add(new Pending(line, withdrawal(id), receipt));
@@ -140,6 +141,10 @@ final class Outcomes {
     return mayHaveStored;
   }
 
+  boolean hasWithdrawnAll() {
+    return hasWithdrawnAll;
+  }
+
   long rejected() {
     return rejected;
   }
@@ -172,6 +177,7 @@ final class Outcomes {
     try {
       count(row, row.receipt().join());
     } catch (CompletionException e) {
+      hasWithdrawnAll &= !row.isOfPreviousExport();
       countFailure(row.place(), e.getCause() == null ? e : e.getCause());
     }
     if (System.nanoTime() - reportedAtNanos > PROGRESS_NANOS) {

@@ -13,6 +13,10 @@ final class Refusal extends IOException {
     super(causes.stream().map(Typed::printable).collect(joining("\n")));
   }
 
+  Refusal(String cause) {
+    this(List.of(cause));
+  }
+
   Refusal(long line, String cause) {
     this(List.of(at(line, cause)));
   }

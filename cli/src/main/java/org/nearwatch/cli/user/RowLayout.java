@@ -7,6 +7,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.nearwatch.client.Json;
 
 /**
@@ -25,6 +26,9 @@ record RowLayout(
     List<Integer> placeColumns,
     Map<String, Integer> compasses) {
   private static final String UNNAMED = "column ";
+  private static final Set<String> OF_WORDS = Set.of("text", "keywords", "all", "none");
+  private static final Set<String> WITHOUT_TEXTS =
+      Set.of("expires_at", "within_m", "where", "existing");
 
   /** The name of a column whose header is empty. */
   static String unnamed(int column) {
@@ -67,14 +71,6 @@ record RowLayout(
    */
   Rows.Row read(long line, List<Cell> cells) {
     ObjectNode fields = Json.MAPPER.createObjectNode();
-    try {
-      return read(line, cells, fields);
-    } catch (IllegalArgumentException e) {
-      throw Rows.BadPost.of(fields, e);
-    }
-  }
-
-  private Rows.Row read(long line, List<Cell> cells, ObjectNode fields) {
     for (String field : columns.kind.fields()) {
       for (int column : sources.getOrDefault(field, List.of())) {
         put(fields, field, names.get(column), cells.get(column));
@@ -114,6 +110,10 @@ record RowLayout(
       }
       return;
     }
+    if (cell.type() != Cell.Type.NESTED
+        && isMissing(field, name, Typed.trim(cell.text()), cell.type() == Cell.Type.TABLE)) {
+      return;
+    }
     switch (field) {
       case "lat", "lon" ->
           fields.set(
@@ -124,7 +124,7 @@ record RowLayout(
               field,
               isNumber ? cell.json() : fields.numberNode(Typed.whole(field, cell.single(name))));
       case "attributes" -> columns.attributes.add(fields.withObjectProperty(field), name, cell);
-      case "expires_at" -> fields.put(field, columns.notation.timeOf(name, cell.single(name)));
+      case "expires_at" -> putExpiry(fields, name, cell);
       case "within_m" -> {
         BigDecimal metres = isNumber ? null : columns.notation.amountOf(name, cell.single(name));
         fields.set(field, metres == null ? cell.json() : fields.numberNode(metres));
@@ -139,9 +139,43 @@ record RowLayout(
           fields.put(
               field,
               (fields.has(field) ? fields.get(field).asText() + "\n" : "") + cell.single(name));
-      default ->
-          fields.put(
-              field, cell.type() == Cell.Type.TABLE ? Typed.trim(cell.text()) : cell.single(name));
+      default -> fields.put(field, columns.idOf(name, cell));
+    }
+  }
+
+  /** A mark such as NA is no value where no text could stand, and elsewhere may be either. */
+  private boolean isMissing(String field, String name, String text, boolean isInTable) {
+    if (WITHOUT_TEXTS.contains(field)) {
+      return Missing.isMark(text) && !Missing.isError(text);
+    } else if (isInTable
+        && OF_WORDS.contains(field)
+        && columns.notation.missing == null
+        && !text.equals(Dialect.NULL)
+        && (Missing.isMark(text) || Missing.isError(text))) {
+      String cure = "add --missing '%s' if that marks a missing value".formatted(text);
+      if (!columns.kind.isPost()) {
+        // A word too many only adds to a post's matches, but it may leave a search with none.
+        throw new IllegalArgumentException(
+            "%s is %s; %s, or --missing '' if it is a word".formatted(name, text, cure));
+      }
+      columns.note("%s is taken for a word in %s; %s".formatted(text, name, cure));
+    }
+    return false;
+  }
+
+  private void putExpiry(ObjectNode fields, String name, Cell cell) {
+    Cell value = cell;
+    for (String wrapper : List.of("$date", "$numberLong")) {
+      // As MongoDB exports it.
+      if (value.type() == Cell.Type.NESTED && JsonSyntax.members(value).names().contains(wrapper)) {
+        value = JsonSyntax.members(value).get(wrapper);
+      }
+    }
+    String time = columns.notation.timeOf(name, value.single(name));
+    if (time == null) {
+      columns.note("%s is taken to mean never in %s".formatted(value.text(), name));
+    } else {
+      fields.put("expires_at", time);
     }
   }
 

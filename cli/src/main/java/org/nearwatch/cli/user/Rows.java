@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the writes in a file, whatever its format. The whole file is checked first, and a {@link
@@ -22,40 +23,42 @@ record Rows(ColumnMapping columns, SyntaxMarks marks) {
    * @param line the number of its first line
    * @param others the values that it has no field for
    */
-  record Row(long line, ObjectNode fields, ObjectNode others) {}
-
-  /** A post has a value that its field does not take, but its id could be read. */
-  static final class BadPost extends IllegalArgumentException {
-    private static final long serialVersionUID = 1;
-
-    final String id;
-
-    private BadPost(String id, IllegalArgumentException cause) {
-      super(cause.getMessage(), cause);
-      this.id = id;
-    }
-
-    /** The cause itself, unless the fields that have been read have an id. */
-    static IllegalArgumentException of(ObjectNode fields, IllegalArgumentException cause) {
-      return fields.has("id") ? new BadPost(fields.get("id").asText(), cause) : cause;
+  record Row(long line, ObjectNode fields, ObjectNode others) {
+    @Nullable String id() {
+      return fields.path("id").textValue();
     }
   }
+
+  interface Pass {
+    void into(Sink sink) throws IOException, InterruptedException;
+  }
+
+  /** A file that nothing refuses. Its rows can be read any number of times. */
+  record Checked(FileText text, Ending ending, Pass rows) {}
 
   interface Sink {
+    /** If so, not even a pipe of JSON objects is read as it comes. */
+    default boolean needsWholeFile() {
+      return false;
+    }
+
+    /** Comes before the first row, unless the rows are read as they come. */
+    default void prepare(Checked file) throws IOException, InterruptedException {}
+
     void accept(Row row) throws IOException, InterruptedException;
 
-    /** The row is bad, but it casts no doubt on any other. */
-    void reject(long line, String cause) throws IOException, InterruptedException;
-
-    default void reject(long line, BadPost row) throws IOException, InterruptedException {
-      reject(line, String.valueOf(row.getMessage()));
-    }
+    /**
+     * The row is bad, but it casts no doubt on any other.
+     *
+     * @param id its post's, if that can be read
+     */
+    void reject(long line, @Nullable String id, String cause)
+        throws IOException, InterruptedException;
   }
 
-  void read(Path file, Sink sink) throws IOException, InterruptedException {
-    try (FileText text = FileText.of(file)) {
-      read(text, sink);
-    }
+  /** Reads only the ids and the locations of an earlier export, and takes them as they stand. */
+  Rows forIds() {
+    return new Rows(columns.forIds(), marks.forIds());
   }
 
   /** Reads what can be read only once, keeping it in {@code folder} unless it is a live feed. */
@@ -63,12 +66,12 @@ record Rows(ColumnMapping columns, SyntaxMarks marks) {
       throws IOException, InterruptedException {
     var bytes = new BufferedInputStream(input);
     bytes.mark(Integer.MAX_VALUE);
-    if (isPipe) {
+    if (isPipe && marks.rows == null && !sink.needsWholeFile()) {
       BufferedReader in = FileText.decoded(bytes);
       JsonRows.Form form = JsonRows.formOf(in);
       if (form == JsonRows.Form.LINES || form == JsonRows.Form.SPREAD) {
         bytes.mark(0);
-        new JsonRows(in, columns, sink).read(form);
+        new JsonRows(in, columns, sink).readLive(form);
         return;
       }
     }
@@ -79,15 +82,29 @@ record Rows(ColumnMapping columns, SyntaxMarks marks) {
     }
   }
 
-  private void read(FileText text, Sink sink) throws IOException, InterruptedException {
+  void read(FileText text, Sink sink) throws IOException, InterruptedException {
+    Checked file = check(text);
+    if (marks.rows != null && marks.rows != file.ending().rows()) {
+      throw new Refusal(
+          "the file has %,d rows, and --rows says %,d".formatted(file.ending().rows(), marks.rows));
+    } else if (file.ending().moreRows() != null) {
+      columns.note(
+          "the file is one page of a longer list, since it has " + file.ending().moreRows());
+    }
+    text.requireAtRest();
+    sink.prepare(file);
+    file.rows().into(sink);
+  }
+
+  Checked check(FileText text) throws IOException, InterruptedException {
     try {
       JsonRows.Form form = JsonRows.formOf(text.open());
-      if (form == null) {
-        CsvRows.read(text, columns, marks, sink);
-      } else {
-        new JsonRows(text.open(), columns, null).read(form);
-        new JsonRows(text.open(), columns, sink).read(form);
-      }
+      return form == null
+          ? CsvRows.check(text, columns, marks)
+          : new Checked(
+              text,
+              new JsonRows(text.open(), columns, null).check(form),
+              sink -> new JsonRows(text.open(), columns, sink).read(form));
     } catch (CharacterCodingException _) {
       throw new Refusal(text.firstUndecodableLine(), "the file " + NOT_UTF_8);
     }

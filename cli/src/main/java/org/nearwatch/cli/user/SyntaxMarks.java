@@ -1,5 +1,7 @@
 package org.nearwatch.cli.user;
 
+import static java.util.Objects.requireNonNullElse;
+
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -51,4 +53,20 @@ final class SyntaxMarks {
       description =
           "A table's row that has only text lacks its location, and is no part of another.")
   @Nullable Unplaced unplaced;
+
+  @Option(
+      names = "--rows",
+      paramLabel = "COUNT",
+      description = "How many rows FILE has by its writer's count, which proves that it is whole.")
+  @Nullable Long rows;
+
+  /** For the ids of an earlier export, whose other values need no answers. */
+  SyntaxMarks forIds() {
+    var marks = new SyntaxMarks();
+    marks.quotes = quotes;
+    marks.backslashes = requireNonNullElse(backslashes, Backslashes.TEXT);
+    marks.nulls = Null.TEXT;
+    marks.unplaced = Unplaced.REJECT;
+    return marks;
+  }
 }

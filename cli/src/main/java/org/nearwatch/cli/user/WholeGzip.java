@@ -12,6 +12,8 @@ import org.apache.commons.io.input.BoundedInputStream;
  * cut or damaged for the end.
  */
 final class WholeGzip extends GZIPInputStream {
+  static final String DAMAGED = "is a gzip file that is cut short or damaged";
+
   private static final int TRAILER_BYTES = 8;
 
   private final BoundedInputStream packed;

@@ -3,7 +3,6 @@ package org.nearwatch.cli.user;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.io.Writer;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -55,7 +54,7 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
       paramLabel = "DIR",
       defaultValue = "${env:NEARWATCH_RUNS:-/var/tmp}",
       description =
-          "Where runs keep their records and piped input, or set NEARWATCH_RUNS"
+          "Where runs keep their records and a copy of their input, or set NEARWATCH_RUNS"
               + " (${DEFAULT-VALUE}).")
   Path runs;
 
@@ -197,24 +196,13 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
             "Replace the live post with the same id, if it differs. The cluster needs a store.")
     boolean replace;
 
-    @Option(
-        names = "--previous",
-        paramLabel = "FILE",
-        description = "With --replace, withdraw the ids that this export has and FILE lacks.")
-    @Nullable Path previous;
+    @Mixin LoadOptions load;
 
     @Override
     Import job(Destination destination, PrintWriter out, PrintWriter err) throws IOException {
-      if (!replace) {
-        return super.job(destination, out, err);
-      }
-      // The notes on the columns would only be said again.
-      ReplacingImport.Previous last =
-          previous == null
-              ? null
-              : new ReplacingImport.Previous(
-                  previous, reader(new PrintWriter(Writer.nullWriter())));
-      return new ReplacingImport(destination, reader(err), runs, last, out, err);
+      return replace
+          ? new ReplacingImport(destination, reader(err), runs, load, out, err)
+          : super.job(destination, out, err);
     }
 
     @Override
@@ -229,7 +217,9 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
       putJson(fields, "attributes", attributes);
       require(!replace || id != null || file != null, "--replace needs an --id, or a FILE.");
       require(
-          previous == null || (replace && file != null), "--previous needs --replace and a FILE.");
+          !load.areGiven() || (replace && file != null),
+          "--ledger, --previous, --max-withdrawals and --ignore-changes need --replace and a"
+              + " FILE.");
       require(!replace || resume == null, "With --replace, just run it again, without --resume.");
       if (lifetimeSeconds != null) {
         require(lifetimeSeconds > 0, "--lifetime must be above 0, got " + lifetimeSeconds + ".");

@@ -7,7 +7,11 @@ import java.util.Locale;
 enum WriteKind {
   POST,
   PUT,
-  SUBSCRIBE;
+  SUBSCRIBE,
+  /** Those of an earlier export. Their locations only tell a row from any other line. */
+  WITHDRAW;
+
+  private static final List<String> OF_A_WITHDRAWAL = List.of("id", "lat", "lon");
 
   private static final List<String> OF_A_POST =
       List.of("id", "lat", "lon", "text", "keywords", "attributes", "expires_at", "data");
@@ -33,11 +37,15 @@ enum WriteKind {
   }
 
   boolean isPost() {
-    return this != SUBSCRIBE;
+    return this == POST || this == PUT;
   }
 
   List<String> fields() {
-    return isPost() ? OF_A_POST : OF_A_SUBSCRIPTION;
+    return switch (this) {
+      case POST, PUT -> OF_A_POST;
+      case SUBSCRIBE -> OF_A_SUBSCRIPTION;
+      case WITHDRAW -> OF_A_WITHDRAWAL;
+    };
   }
 
   /** The field by which a repeat is known. */
@@ -47,8 +55,10 @@ enum WriteKind {
 
   /** Besides the location, a table needs one column from each of these lists. */
   List<List<String>> neededColumns() {
-    return isPost()
-        ? List.of(List.of("text", "keywords"))
-        : List.of(List.of("keywords"), List.of("k"));
+    return switch (this) {
+      case POST, PUT -> List.of(List.of("text", "keywords"));
+      case SUBSCRIBE -> List.of(List.of("keywords"), List.of("k"));
+      case WITHDRAW -> List.of(List.of("id"));
+    };
   }
 }

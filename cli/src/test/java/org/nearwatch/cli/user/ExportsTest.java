@@ -201,7 +201,7 @@ class ExportsTest {
     assertThat(RowsTest.refusal(file.replace('\'', '"'))).startsWith("line 2: NULL may be");
     assertThat(read(POST, file, "--null=missing"))
         .containsExactly("2 {'lat':1,'lon':2,'text':'NULL'}");
-    assertThat(read(POST, file, "--null=text").getFirst())
+    assertThat(read(POST, file, "--null=text", "--ids=text").getFirst())
         .contains("'id':'NULL'")
         .doesNotContain("note");
     assertThat(read(POST, "id,lat,lon,text\n\\N,1,2,null"))

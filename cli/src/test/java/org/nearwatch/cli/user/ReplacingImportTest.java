@@ -56,7 +56,7 @@ class ReplacingImportTest {
   void anExportThatMayLackLivePostsWithdrawsNone(String tonight) throws IOException {
     assertThat(load(PREVIOUS, tonight)).isOne();
     assertThat(withdrawn()).isEmpty();
-    assertThat(err.toString()).containsPattern("nothing was (withdrawn, since|sent\n$)");
+    assertThat(err.toString()).contains("the file is refused, and nothing was sent");
   }
 
   @Test
@@ -80,13 +80,14 @@ class ReplacingImportTest {
     assertThat(load(PREVIOUS, tonight)).isZero();
     assertThat(withdrawn()).containsExactly("a");
     assertThat(out.toString()).contains("sofa").doesNotContain("bike");
-    assertThat(err.toString()).contains("this machine's clock", "2 good, 1 to withdraw");
+    assertThat(err.toString()).contains("rows that expired before", "2 good, 1 to withdraw");
   }
 
   @Test
   void aPreviousExportWithoutIdsIsAnError() throws IOException {
     assertThat(load(PREVIOUS.replace("id,", "sku,"), HEADER + "a,1,2,bike,\n")).isOne();
-    assertThat(err.toString()).contains("nothing was withdrawn, since no row of");
+    assertThat(err.toString())
+        .contains("does not show what was loaded", "a column must be called id");
   }
 
   private int load(String previous, String tonight) throws IOException {

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipException;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -329,6 +330,8 @@ class RowsTest {
         "lat,lon,text,price,note\n5,6,Vase,7,\n52.5,13.4,Boots in size\n42,30,new\n",
         "id,text,lat,lon\n2,Sofa\nblue, like new,52.6,13.5\n9,Vase,5,6\n",
         "lat\tlon\ttext\n1\t2\t\"Old bike\n1\t2\tSofa\n1\t2\tScreen 27\"\n5\t6\tVase\n",
+        "lat;lon;text\n52,5;13,4;\"Old bike\n52,6;13,4;Sofa\n52,7;13,4;Screen 27\"\n",
+        "lat,lon,text\n52.5,13.4,\"Old bike\n52.7,13.4,Screen 27\"\n",
         "text\tlat\tlon\n\"Old bike\t1\t2\nScreen 27\"\t3\t4\nVase\t5\t6\n",
       })
   void noPartOfARowThatIsCutOrEnclosesOthersIsRead(String table) throws Exception {
@@ -478,7 +481,7 @@ class RowsTest {
             }
 
             @Override
-            public void reject(long line, String cause) {}
+            public void reject(long line, @Nullable String id, String cause) {}
           };
       assertThatThrownBy(() -> reader(WriteKind.POST).read(pipe, true, folder, stopAtOnce))
           .hasMessage("took a row");
@@ -576,7 +579,7 @@ class RowsTest {
           }
 
           @Override
-          public void reject(long line, String cause) {
+          public void reject(long line, @Nullable String id, String cause) {
             rows.add(line + " " + cause);
           }
         });

@@ -1,0 +1,59 @@
+package org.nearwatch.cli.user;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayDeque;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+
+/** Reads live posts by id, many at a time. */
+final class LivePosts {
+  /** Each is a connection to a gateway. */
+  private static final int AT_ONCE = 64;
+
+  private final Destination destination;
+  private final Semaphore room = new Semaphore(AT_ONCE);
+
+  LivePosts(Destination destination) {
+    this.destination = destination;
+  }
+
+  /** A dry run has no cluster to ask. */
+  boolean areKnown() {
+    return !(destination instanceof Destination.DryRun);
+  }
+
+  /** The fields of the live post. It waits while too many are being read. */
+  CompletableFuture<Optional<ObjectNode>> lookUp(String id) throws InterruptedException {
+    room.acquire();
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return destination.livePost(id);
+          } catch (InterruptedException e) {
+            throw new CompletionException(e);
+          } finally {
+            room.release();
+          }
+        },
+        Thread::startVirtualThread);
+  }
+
+  /** Those of the ids that have one. */
+  Set<String> among(Set<String> ids) throws InterruptedException {
+    Set<String> found = ConcurrentHashMap.newKeySet();
+    Queue<CompletableFuture<?>> asked = new ArrayDeque<>();
+    for (String id : ids) {
+      asked.add(lookUp(id).thenAccept(post -> post.ifPresent(_ -> found.add(id))));
+      if (asked.size() > AT_ONCE) {
+        asked.remove().join();
+      }
+    }
+    asked.forEach(CompletableFuture::join);
+    return found;
+  }
+}

@@ -1,0 +1,85 @@
+package org.nearwatch.cli.user;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Which differences between two exports are edits. An apostrophe stands for a double quote. */
+class UnchangedListingsTest {
+  private final StandInSite site;
+
+  UnchangedListingsTest(@TempDir Path folder) {
+    site = new StandInSite(folder);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          0 | 'attributes':{'price':80}            | 'attributes':{'price':80.0}
+          0 | 'attributes':{'price':79.9}          | 'attributes':{'price':79.900000000000006}
+          0 | 'url':'a','seller':{'x':1,'y':[2]}   | 'seller':{'y':[2.0],'x':1},'url':'a'
+          0 | 'url':'a'                            | 'url':'a','image':null
+          0 | 'keywords':['red','oak']             | 'keywords':['oak','red']
+          0 | 'expires_at':'2099-01-31T18:00:00Z'  | 'expires_at':'2099-01-31 19:00:00.000+01'
+          0 | 'description':'Oak\\nCafé'           | 'description':'Oak\\r\\nCafe\\u0301 '
+          0 | 'rooms':'3','pool':'True'            | 'rooms':'3.0','pool':'TRUE'
+          0 | 'price':'79.90'                      | 'price':'79.9'
+          1 | 'attributes':{'price':80}            | 'attributes':{'price':80.01}
+          1 | 'attributes':{'price':80}            | 'attributes':{'price':'80'}
+          1 | 'attributes':{'n':9007199254740992}  | 'attributes':{'n':9007199254740993}
+          1 | 'version':'1.1'                      | 'version':'1.10'
+          1 | 'zip':'1067'                         | 'zip':'01067'
+          1 | 'km':'80'                            | 'km':'80.000'
+          1 | 'images':['a','b']                   | 'images':['b','a']
+          1 | 'url':'a','phone':'1'                | 'url':'a'
+          1 | 'keywords':['red']                   | 'keywords':['red','oak']
+          1 | 'expires_at':'2099-01-31T18:00:00Z'  | 'expires_at':null
+          1 | 'expires_at':'2099-01-31T18:00:00Z'  | 'expires_at':'2099-01-31T18:00:00+01'
+          """)
+  void onlyAnotherMeaningIsAnEdit(int edits, String monday, String tuesday) throws Exception {
+    String row = "{'id':'a','lat':1,'lon':2,'title':'Desk',%s}";
+    assertThat(alerts(row.formatted(monday), row.formatted(tuesday))).hasSize(edits);
+  }
+
+  @Test
+  void aMoveIsAnEdit() throws Exception {
+    String table = "id,lat,lon,text\na,%s,2,Desk\n";
+    assertThat(alerts(table.formatted("1.5"), table.formatted("1.5000001"))).hasSize(1);
+  }
+
+  @Test
+  void aDataFramesRowNumbersAreNoEdit() throws Exception {
+    assertThat(alerts(numbered("", 1), numbered("", 0))).isEmpty();
+    assertThat(alerts(numbered("Unnamed: 0", 1), numbered("Unnamed: 0", 0))).isEmpty();
+  }
+
+  @Test
+  void aColumnThatAloneEditsMostPostsIsNamedWithTheOptionThatIgnoresIt() throws Exception {
+    assertThat(alerts(numbered("Views", 0), numbered("Views", 1))).hasSize(10);
+    assertThat(site.err.toString()).contains("add --ignore-changes 'Views'");
+    assertThat(alerts(numbered("Views", 1), numbered("Views", 2), "--ignore-changes=views"))
+        .isEmpty();
+  }
+
+  private static String numbered(String heading, int first) {
+    return IntStream.range(0, 10)
+        .mapToObj(n -> "%d,n%d,1,2,Desk\n".formatted(first + n, n))
+        .collect(joining("", heading + ",id,lat,lon,text\n", ""));
+  }
+
+  private List<String> alerts(String monday, String tuesday, String... options) throws Exception {
+    assertThat(site.load(site.save(monday), options)).isZero();
+    assertThat(site.load(site.save(tuesday), options)).isZero();
+    return site.alerts;
+  }
+}
