@@ -211,7 +211,7 @@ test("data goes out and comes back as it was given", async (t) => {
   const matches = `[{"position":99,"text":"\\"data\\":"},${added}]`;
   const { client, requests } = await scripted(t, [
     hanging(`event: result\ndata: {"id":"s","position":99,"matches":${matches}}\n\n`, end(100)),
-    (response) => response.end(`{"id":"s","keywords":["data"],"matches":${matches}}`),
+    (response) => response.end(`{"id":"s","position":99,"keywords":["data"],"matches":${matches}}`),
     answer(200, { id: "p", position: 1 }),
   ]);
   const results = [];

@@ -38,12 +38,12 @@ test("an owner that is missing by mistake does not list everyone", async (t) => 
 });
 
 test("only the cluster's own 404 says that an id is unknown", async (t) => {
-  const problem = { status: 404, detail: "no such thing" };
+  const problem = { status: 404, detail: 'no post with id "p" is live' };
   const { client } = await scripted(t, [
     answer(404, problem),
     answer(404, { detail: "Not Found" }),
-    answer(200, { error: problem }),
-    answer(404, problem),
+    answer(200, { error: { status: 404, detail: 'id "s" was never issued to a subscription' } }),
+    answer(404, { detail: 'there is nothing at "/a/v1/batch"' }),
   ]);
   assert.equal(await client.livePost("p"), undefined);
   await assert.rejects(client.livePost("p"), { status: 404, unknownId: false });

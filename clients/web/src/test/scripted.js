@@ -7,11 +7,12 @@ import { Nearwatch } from "../main/client/nearwatch.js";
 
 export const POST = { lat: 1, lon: 2, text: "bike" };
 
-/** Each request takes the next step of the script. The last step is repeated. */
+/** Each request but an empty batch takes the next step of the script. The last step is repeated. */
 export async function scripted(t, script, options = {}) {
   const requests = [];
   const server = createServer(async (request, response) => {
     const body = await text(request);
+    if (request.url.endsWith("/v1/batch") && body === "") return response.end();
     const { authorization, "nearwatch-seen": seen } = request.headers;
     requests.push({ url: request.url, body, authorization, seen });
     (script.length > 1 ? script.shift() : script[0])(response, body);
@@ -23,10 +24,11 @@ export async function scripted(t, script, options = {}) {
 }
 
 export const lines = (values) => values.map((value) => `${JSON.stringify(value)}\n`).join("");
+export const problem = (status, more) => ({ status, detail: "no", ...more });
 export const answer =
   (status, ...values) =>
   (response) =>
-    response.writeHead(status).end(lines(values));
+    response.writeHead(status).end(lines(status < 400 ? values : [problem(status, values[0])]));
 export const badGateway = (response) => response.writeHead(502).end("<html>Bad Gateway</html>");
 export const cut = (response) => response.destroy();
 export const closing =

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate as turn } from "node:timers/promises";
-import { answer, closing, delta, end, event, hanging, hear, match, scripted } from "./scripted.js";
+import { closing, delta, end, event, hanging, hear, match, scripted } from "./scripted.js";
 
 const LIMIT = { timeout: 60_000 };
 
@@ -43,7 +43,7 @@ test("a watch leaves a gateway that sends results but no progress", LIMIT, async
 });
 
 test("a watch that is too long for a proxy says what to change", LIMIT, async (t) => {
-  const { client } = await scripted(t, [answer(413)]);
+  const { client } = await scripted(t, [(response) => response.writeHead(413).end()]);
   await assert.rejects(hear(client, "s"), { status: 413, message: /client_max_body_size/ });
 });
 

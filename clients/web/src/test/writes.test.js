@@ -2,17 +2,16 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { answer, badGateway, cut, lines, POST, scripted } from "./scripted.js";
+import { answer, badGateway, cut, lines, POST, problem, scripted } from "./scripted.js";
 
 const LIMIT = { timeout: 60_000 };
+const SEARCH = { lat: 1, lon: 2, keywords: ["bike"], k: 1 };
 
 /** Answers each line with the status that `statusOf` gives its id and the request's URL, or with a whole problem. */
 const byLine = (statusOf) => (response, body) => {
   const statuses = body.split("\n").map((line) => statusOf(JSON.parse(line).id, response.req.url));
   response.end(
-    lines(
-      statuses.map((status) => (status === 200 ? { position: 1 } : { error: status.status ? status : { status } })),
-    ),
+    lines(statuses.map((status) => (status === 200 ? { position: 1 } : { error: problem(status, status) }))),
   );
 };
 
@@ -26,10 +25,10 @@ for (const status of [429, 503]) {
 
   test(`lines that get ${status} hold up no other`, LIMIT, async (t) => {
     let isFull = true;
-    const { client } = await scripted(t, [byLine((id) => (id === "refused" && isFull ? status : 200))]);
+    const { client } = await scripted(t, [byLine((id) => (!id && isFull ? status : 200))]);
     const refused = [];
     for (let round = 0; round < 3; round++) {
-      for (let i = 0; i < 2000; i++) refused.push(client.post({ ...POST, id: "refused" }));
+      for (let i = 0; i < 2000; i++) refused.push(client.subscribe(SEARCH));
       await client.post(POST);
     }
     isFull = false;
@@ -82,8 +81,7 @@ test("a batch whose position grows old during its upload is made smaller", LIMIT
 test("a full batch of lines that get 503 holds up no other", LIMIT, async (t) => {
   let isLost = true;
   const { client } = await scripted(t, [byLine((id) => (id || !isLost ? 200 : { status: 503, singly: true }))]);
-  const search = { lat: 1, lon: 2, keywords: ["bike"], k: 1 };
-  const refused = Promise.allSettled(Array.from({ length: 5000 }, () => client.subscribe(search)));
+  const refused = Promise.allSettled(Array.from({ length: 5000 }, () => client.subscribe(SEARCH)));
   const first = await Promise.race([refused, client.post(POST).catch((failure) => failure)]);
   isLost = false;
   await refused;

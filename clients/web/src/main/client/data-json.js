@@ -1,5 +1,7 @@
 // A post's data as text. JSON.parse rounds long numbers and drops repeated keys, and Node 20 cannot give their source.
 
+import { NearwatchError } from "./error.js";
+
 /** @import { Match } from "./nearwatch.js" */
 
 /** A whole string, a bracket, a comma or a colon. What lies between these is numbers, words and spaces. */
@@ -93,8 +95,27 @@ function* dataTexts(json) {
  * @param {{dataJson?: string}} write
  */
 export function writeLine({ dataJson, ...fields }) {
-  if (dataJson === undefined) return JSON.stringify(fields);
+  if (dataJson === undefined) return JSON.stringify(fields, unaltered);
   JSON.parse(dataJson); // Throws unless it is one value, so it cannot add a field or a line.
   const data = dataJson.replace(/[\r\n]/g, " ").replace(/\p{Cs}/gu, (half) => JSON.stringify(half).slice(1, -1));
-  return `${JSON.stringify({ ...fields, data: undefined }).slice(0, -1)},"data":${data}}`;
+  return `${JSON.stringify({ ...fields, data: undefined }, unaltered).slice(0, -1)},"data":${data}}`;
+}
+
+/**
+ * A replacer that refuses what JSON cannot hold. `JSON.stringify` would leave it out, or write `{}` or `null`, which
+ * to a gateway means absent.
+ * @this {any}
+ * @param {string} name
+ * @param {unknown} value After its `toJSON`.
+ */
+function unaltered(name, value) {
+  if (typeof value === "string" || typeof value === "boolean" || Number.isFinite(value)) return value;
+  const given = this[name];
+  const isElement = Array.isArray(this);
+  const kind = Object.prototype.toString.call(value).slice("[object ".length, -1);
+  if (["Object", "Array", "String", "Boolean"].includes(kind) || given === null) return value;
+  if ((kind === "Number" && Number.isFinite(Number(value))) || (given === undefined && !isElement)) return value;
+  const got = ["Number", "Null", "Undefined"].includes(kind) ? String(given) : `a ${kind}`;
+  const rule = kind === "Number" ? "a finite number" : "a JSON value";
+  throw new NearwatchError(400, `${isElement ? `element ${name} of a list` : name} must be ${rule}, got ${got}`);
 }

@@ -11,21 +11,72 @@ export class NearwatchError extends Error {
     this.status = status;
     /** Whether a later try may succeed. The outcome of such a write is unknown. */
     this.passing = [0, 408, 412, 429].includes(status) || status >= 500;
-    /** Whether the cluster says that it has nothing under the id. A 404 alone may be a proxy's. */
+    /** Whether the status came with a problem document, as a gateway's do and a proxy's do not. */
+    this.fromGateway = false;
+    /** Whether the cluster says that it has nothing under the id. A 404 alone may be of the path. */
     this.unknownId = false;
   }
 }
 
 /**
- * The error for an answer that is not a success.
- * @param {number} status
- * @param {{detail?: string, status?: number} | undefined} problem
+ * What only the client needs to know of an error: the gateway's document, and whether the request may have taken
+ * effect, if the status does not say.
+ * @type {WeakMap<NearwatchError, {problem?: any, inDoubt?: boolean}>}
  */
-export function refusal(status, problem) {
-  const hint = status === 413 ? ": too long for a proxy; in nginx, raise client_max_body_size" : "";
-  const error = new NearwatchError(status, problem?.detail ?? `HTTP status ${status}${hint}`);
-  error.unknownId = problem?.status === 404;
-  return error;
+const facts = new WeakMap();
+
+const UNKNOWN_ID = /^(no post with id .* is live|id .* was never issued to a subscription)$/s;
+
+/**
+ * The error for an answer that is no success. A proxy may give its own after it has passed a call on, unless it
+ * wants a login or a shorter body.
+ * @param {number} status
+ * @param {any} body
+ */
+export function refusal(status, body) {
+  if (body?.status === status && typeof body.detail === "string") {
+    const own = new NearwatchError(status, body.detail);
+    own.fromGateway = true;
+    own.unknownId = status === 404 && UNKNOWN_ID.test(body.detail);
+    facts.set(own, { problem: body });
+    return own;
+  }
+  let hint = status === 404 || status === 410 ? ", which is not a gateway's answer" : "";
+  if (status === 413) hint = ": too long for a proxy; in nginx, raise client_max_body_size";
+  else if (status < 400) hint = ": a redirect, which no gateway sends; give the client the gateway's own URL";
+  const foreign = new NearwatchError(status, `HTTP status ${status}${hint}`);
+  facts.set(foreign, { inDoubt: status !== 401 && status !== 413 });
+  return foreign;
+}
+
+/** The error for a success that lacks what a gateway would have sent. */
+export function foreignAnswer() {
+  return new NearwatchError(502, "the answer was not a gateway's; check the URL and proxies");
+}
+
+/**
+ * The gateway's document, or an empty one.
+ * @param {NearwatchError} failure
+ */
+export function problemOf(failure) {
+  return facts.get(failure)?.problem ?? {};
+}
+
+/**
+ * Whether a gateway has refused a request for its old date.
+ * @param {NearwatchError} failure
+ */
+export function isLate(failure) {
+  return failure.status === 412 && "position" in problemOf(failure);
+}
+
+/**
+ * The gateway is of 0.4.0, or the upgrade from that is not finalized.
+ * @param {NearwatchError} failure Of a claim.
+ */
+export function saysThatNothingIsFenced(failure) {
+  const { unfinalized, status, detail } = problemOf(failure);
+  return unfinalized === true || (status === 404 && /^there is nothing at /.test(detail));
 }
 
 /**
@@ -33,18 +84,35 @@ export function refusal(status, problem) {
  * @param {NearwatchError} failure
  */
 export function isInDoubt(failure) {
-  return failure.passing && failure.status !== 412 && failure.status !== 429;
+  return facts.get(failure)?.inDoubt ?? (failure.passing && failure.status !== 412 && failure.status !== 429);
+}
+
+/**
+ * A failure, as that of a batch which it has kept from being sent.
+ * @param {NearwatchError} failure
+ */
+export function beforeSending(failure) {
+  facts.set(failure, { ...facts.get(failure), inDoubt: false });
+  return failure;
+}
+
+/**
+ * @param {NearwatchError} failure
+ * @param {string} remark
+ * @returns {NearwatchError}
+ */
+export function adding(failure, remark) {
+  return Object.assign(new NearwatchError(failure.status, `${failure.message}; ${remark}`), failure);
 }
 
 /**
  * A failure, as the outcome of a write of which some try may have taken effect.
  * @param {NearwatchError} failure
+ * @returns {NearwatchError}
  */
 export function afterDoubt(failure) {
-  if (isInDoubt(failure)) return failure;
-  const unknown = new NearwatchError(failure.status, `${failure.message}; an earlier try may have stored the write`);
-  unknown.passing = true;
-  return unknown;
+  if (failure.passing && isInDoubt(failure)) return failure;
+  return Object.assign(adding(failure, "an earlier try may have stored the write"), { passing: true });
 }
 
 /**

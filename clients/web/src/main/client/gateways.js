@@ -1,4 +1,4 @@
-import { jsonOrNothing, NearwatchError, refusal } from "./error.js";
+import { beforeSending, foreignAnswer, jsonOrNothing, NearwatchError, refusal } from "./error.js";
 import { Patience } from "./patience.js";
 
 /** A gateway answers within 5 s, if only with a 503. */
@@ -22,8 +22,6 @@ export class Gateways {
     this.headers = new Headers(token === undefined ? {} : { authorization: `Bearer ${token}` });
     this.patienceMs = patienceMs;
     this.current = Math.floor(Math.random() * urls.length);
-    /** A position that the feed has reached. */
-    this.seen = 0;
   }
 
   /** The same gateways, for a caller that moves among them by itself. */
@@ -38,13 +36,16 @@ export class Gateways {
    * A call without a body. Passing failures are retried, so it must be repeatable.
    * @param {string} method
    * @param {string} path
+   * @param {(answer: any) => boolean} isOwn Tells a gateway's answer from what a proxy may send in its place.
    */
-  async call(method, path) {
+  async call(method, path, isOwn) {
     const patience = new Patience(this.patienceMs);
     for (;;) {
       const gateway = this.current;
       try {
-        return await this.ask(gateway, method, path);
+        const text = await this.ask(gateway, method, path);
+        if (!isOwn(jsonOrNothing(text))) throw foreignAnswer();
+        return text;
       } catch (cause) {
         await patience.waitOut(this.blame(gateway, cause));
       }
@@ -63,31 +64,30 @@ export class Gateways {
   }
 
   /**
-   * One try of a batch. It names a position that the feed has reached, so that a gateway can refuse it if a proxy
-   * has held it for long. If that position is merely old, a new one is taken at once.
-   * @param {number} gateway
-   * @param {string} body
-   */
-  async write(gateway, body) {
-    const ask = () => {
-      const headers = new Headers(this.headers);
-      headers.set("nearwatch-seen", String(this.seen));
-      return this.ask(gateway, "POST", "/v1/batch", { body, headers });
-    };
-    return ask().catch((cause) => (cause.status === 412 ? ask() : Promise.reject(cause)));
-  }
-
-  /**
    * @param {number} gateway
    * @param {string} path
    * @param {RequestInit} request
    */
   async send(gateway, path, request) {
-    const answer = await fetch(this.urls[gateway] + path, { headers: this.headers, ...request });
+    // A redirect that was followed could turn a write into a GET, and lead to anybody's answer.
+    const answer = await fetch(this.urls[gateway] + path, { headers: this.headers, redirect: "manual", ...request });
     if (answer.ok) return answer;
     const problem = jsonOrNothing(await answer.text());
-    if (answer.status === 412) this.seen = problem?.position ?? 0;
-    throw Object.defineProperty(refusal(answer.status, problem), "headers", { value: answer.headers });
+    // A browser hides which redirect it was.
+    const status = answer.type === "opaqueredirect" ? 300 : answer.status;
+    throw Object.defineProperty(refusal(status, problem), "headers", { value: answer.headers });
+  }
+
+  /**
+   * @param {number} gateway
+   * @param {any} cause Whatever a try has thrown.
+   */
+  named(gateway, cause) {
+    if (cause instanceof NearwatchError) return cause;
+    const why = cause.cause?.message ?? cause.message;
+    const failure = new NearwatchError(0, `no answer from ${this.urls[gateway]}: ${why}`);
+    // Node tells this, and a browser does not.
+    return cause.cause?.code === "ECONNREFUSED" ? beforeSending(failure) : failure;
   }
 
   /**
@@ -96,10 +96,7 @@ export class Gateways {
    * @param {any} cause
    */
   blame(gateway, cause) {
-    const failure =
-      cause instanceof NearwatchError
-        ? cause
-        : new NearwatchError(0, `no answer from ${this.urls[gateway]}: ${cause.cause?.message ?? cause.message}`);
+    const failure = this.named(gateway, cause);
     if (failure.passing && this.current === gateway) this.current = (gateway + 1) % this.urls.length;
     return failure;
   }

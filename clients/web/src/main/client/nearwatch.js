@@ -158,8 +158,8 @@ export class Nearwatch {
    * @param {string} id A post's.
    * @param {string} [key] Makes a repeat harmless.
    */
-  withdraw(id, key = randomName()) {
-    return this.#writes.add({ op: "withdraw", id, key });
+  withdraw(id, key) {
+    return this.#writes.add({ op: "withdraw", id, key: key ?? randomName() });
   }
 
   /**
@@ -170,7 +170,7 @@ export class Nearwatch {
   async livePost(id) {
     if (/^\.{0,2}$/.test(id)) throw new TypeError(`a URL cannot name the id "${id}"`);
     try {
-      const post = await this.#gateways.call("GET", `/v1/posts/${encodeURIComponent(id)}`);
+      const post = await this.#lookUp("/v1/posts/", id);
       return parseResult(`{"matches":[${post}]}`).matches[0];
     } catch (cause) {
       if (cause instanceof NearwatchError && cause.unknownId) return undefined;
@@ -194,7 +194,16 @@ export class Nearwatch {
    * @returns {Promise<Result & Subscribed>}
    */
   async read(id) {
-    return parseResult(await this.#gateways.call("GET", `/v1/subscriptions/${encodeURIComponent(id)}`));
+    return parseResult(await this.#lookUp("/v1/subscriptions/", id));
+  }
+
+  /**
+   * @param {string} folder
+   * @param {string} id
+   */
+  #lookUp(folder, id) {
+    const isOwn = (/** @type {any} */ answer) => answer?.id === String(id) && typeof answer.position === "number";
+    return this.#gateways.call("GET", folder + encodeURIComponent(id), isOwn);
   }
 
   /**
@@ -211,7 +220,8 @@ export class Nearwatch {
       throw new TypeError("give {owner} with a string, or leave the owner out to list all subscriptions");
     }
     // Each page waits for a tick of the log, so ask for the largest.
-    return this.call("GET", `/v1/subscriptions?${queryOf({ ...query, limit: query.limit ?? 1000 })}`);
+    const path = `/v1/subscriptions?${queryOf({ ...query, limit: query.limit ?? 1000 })}`;
+    return JSON.parse(await this.#gateways.call("GET", path, (page) => Array.isArray(page?.subscriptions)));
   }
 
   /**
@@ -273,7 +283,7 @@ export class Nearwatch {
    * @returns {Promise<any>}
    */
   async call(method, path) {
-    return JSON.parse(await this.#gateways.call(method, path));
+    return JSON.parse(await this.#gateways.call(method, path, (answer) => answer instanceof Object));
   }
 }
 

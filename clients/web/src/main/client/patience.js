@@ -22,6 +22,10 @@ export class Patience {
    */
   async waitOut(failure) {
     if (!failure.passing || performance.now() >= this.#deadline) throw failure;
+    await this.pause();
+  }
+
+  async pause() {
     await new Promise((resolve) => setTimeout(resolve, this.#waitMs * (0.5 + Math.random())));
     this.#waitMs = Math.min(2 * this.#waitMs, LONGEST_WAIT_MS);
   }

@@ -19,7 +19,7 @@ export class WriteBatcher {
   }
 
   /**
-   * @param {{op: string, id?: string, key?: string, dataJson?: string}} write
+   * @param {{op: string, id?: string, key?: string, fence?: string, dataJson?: string}} write
    * @returns {Promise<Receipt>}
    */
   add(write) {
@@ -28,10 +28,18 @@ export class WriteBatcher {
       if (json.length > LINE_CHARS) {
         throw new NearwatchError(413, `a write is at most 16 KiB, got ${json.length} characters`);
       }
-      const isUnsubscribe = write.op === "unsubscribe";
-      const isEdit = write.op === "put" || write.op === "withdraw";
-      const since = performance.now();
-      if (!this.#ordered.offer({ json, isUnsubscribe, isEdit, since, inDoubt: false, resolve, reject })) {
+      const line = {
+        json,
+        postId: write.op.endsWith("subscribe") ? undefined : String(write.id),
+        freesRoom: write.op === "unsubscribe" || write.op === "withdraw",
+        hasOwnFence: typeof write.fence === "string",
+        since: performance.now(),
+        inDoubt: false,
+        latestDate: Infinity,
+        resolve,
+        reject,
+      };
+      if (!this.#ordered.offer(line)) {
         throw new NearwatchError(429, `${QUEUED_WRITES} writes are waiting already; await some of them first`);
       }
     });

@@ -1,6 +1,7 @@
-import { afterDoubt, isInDoubt, jsonOrNothing, NearwatchError, refusal } from "./error.js";
+import { isInDoubt, isLate, jsonOrNothing, NearwatchError, problemOf, refusal } from "./error.js";
 import { ANSWER_MS } from "./gateways.js";
 import { Patience } from "./patience.js";
+import { WriteGuard } from "./write-guard.js";
 
 /** @import { Gateways } from "./gateways.js" */
 /** @import { Receipt } from "./nearwatch.js" */
@@ -8,10 +9,12 @@ import { Patience } from "./patience.js";
 /**
  * @typedef {object} Line A write, from the call to its outcome.
  * @property {string} json
- * @property {boolean} isUnsubscribe
- * @property {boolean} isEdit A put or a withdrawal. It never loses its place, or it could undo a later one.
+ * @property {string | undefined} postId Of a post, a put or a withdrawal. The writes to one id never change places.
+ * @property {boolean} freesRoom An unsubscribe or a withdrawal, which a full cluster still takes.
+ * @property {boolean} hasOwnFence The line names a source, so it is not under the client's own.
  * @property {number} since When its patience began.
- * @property {boolean} inDoubt Some try may have stored it.
+ * @property {boolean} inDoubt Some try may have stored it, or may yet.
+ * @property {number} latestDate The latest position by which a try may be dated.
  * @property {(receipt: Receipt) => void} resolve
  * @property {(cause: unknown) => void} reject
  */
@@ -38,31 +41,37 @@ const NOT_ASCII = /[^ -~]/g;
 
 /**
  * Sends whatever has gathered as one batch, one batch at a time, so that writes keep their order. Only
- * unsubscribes go ahead of writes that keep being refused for want of room, since they make the room for those.
+ * unsubscribes and withdrawals go ahead of writes that keep being refused for want of room, since they make the room
+ * for those.
  */
 export class WriteQueue {
   /** @type {Line[]} */
   #queue = [];
-  /** How many are in the queue. They have room of their own, which refused posts cannot fill. */
-  #unsubscribes = 0;
+  /** How many in the queue free room. They have places that refused posts cannot fill. */
+  #removals = 0;
   /** How many tries in a row have got 429, or met a full log. */
   #refusals = 0;
   #metFullLog = false;
-  /** How many unsubscribes have been moved to the head, and are still to be sent by themselves. */
+  /** How many removals have been moved to the head, and are still to be sent by themselves. */
   #ahead = 0;
+  /** The last try was followed by another at once, with a new date or epoch. */
+  #wasLate = false;
+  #wasFenced = false;
   #isOvertaking = false;
   #sending = false;
   #batchBytes = BATCH_BYTES;
   #waits = new Patience(Infinity);
   #gateways;
+  #guard;
   #refused;
 
   /**
    * @param {Gateways} gateways
-   * @param {WriteQueue} [refused] Takes the writes that were refused singly, unless this is that queue.
+   * @param {WriteQueue} [refused] Takes the subscribes that were refused singly, unless this is that queue.
    */
   constructor(gateways, refused) {
     this.#gateways = gateways;
+    this.#guard = new WriteGuard(gateways);
     this.#refused = refused;
   }
 
@@ -71,8 +80,8 @@ export class WriteQueue {
    * @param {Line} line
    */
   offer(line) {
-    if ((line.isUnsubscribe ? this.#unsubscribes : this.#queue.length) >= QUEUED_WRITES) return false;
-    if (line.isUnsubscribe) this.#unsubscribes++;
+    if ((line.freesRoom ? this.#removals : this.#queue.length) >= QUEUED_WRITES) return false;
+    if (line.freesRoom) this.#removals++;
     this.#queue.push(line);
     if (!this.#sending) {
       this.#sending = true;
@@ -85,22 +94,35 @@ export class WriteQueue {
     this.#waits = new Patience(Infinity);
     this.#refusals = 0;
     while (this.#queue.length > 0) {
-      if (this.#refusals >= REFUSALS_TO_OVERTAKE && !this.#isOvertaking) {
-        const others = this.#queue.filter((line) => !line.isUnsubscribe);
-        this.#queue = this.#queue.filter((line) => line.isUnsubscribe).concat(others);
-        this.#ahead = others.length === 0 ? 0 : this.#unsubscribes;
-      }
+      if (this.#refusals >= REFUSALS_TO_OVERTAKE && !this.#isOvertaking) this.#moveRemovalsAhead();
       this.#isOvertaking = this.#ahead > 0;
       let count = 0;
       let bytes = 0;
       for (; count < Math.min(this.#ahead || this.#queue.length, BATCH_LINES) && bytes < this.#batchBytes; count++) {
         bytes += mostBytes(this.#queue[count].json);
-        if (this.#queue[count].isUnsubscribe) this.#unsubscribes--;
+        if (this.#queue[count].freesRoom) this.#removals--;
       }
       this.#ahead = Math.max(0, this.#ahead - count);
       await this.#send(this.#queue.splice(0, count), bytes);
     }
     this.#sending = false;
+  }
+
+  /** A withdrawal stays behind an earlier write to its post. */
+  #moveRemovalsAhead() {
+    const ahead = [];
+    const others = [];
+    const waitingIds = new Set();
+    for (const line of this.#queue) {
+      if (line.freesRoom && !waitingIds.has(line.postId)) {
+        ahead.push(line);
+      } else {
+        others.push(line);
+        if (line.postId !== undefined) waitingIds.add(line.postId);
+      }
+    }
+    this.#queue = ahead.concat(others);
+    this.#ahead = others.length === 0 ? 0 : ahead.length;
   }
 
   /**
@@ -109,29 +131,50 @@ export class WriteQueue {
    */
   async #send(lines, bytes) {
     const gateway = this.#gateways.current;
-    let open = lines;
-    let failure;
+    const { open, failure } = await this.#tryAt(gateway, lines, bytes);
+    const late = failure !== undefined && isLate(failure);
+    const fenced = failure !== undefined && problemOf(failure).fenced === true;
+    if ((late && !this.#wasLate) || (fenced && !this.#wasFenced)) {
+      this.#wasLate ||= late;
+      this.#wasFenced ||= fenced;
+      this.#queue = open.concat(this.#queue);
+      this.#removals += open.filter((line) => line.freesRoom).length;
+      if (this.#isOvertaking) this.#ahead += open.length;
+      return;
+    }
+    this.#wasLate = false;
+    this.#wasFenced = false;
+    if (!failure) return;
+    const { status } = failure;
+    if (status === 408 || late || (status === 0 && isInDoubt(failure))) this.#batchBytes = LEAST_BATCH_BYTES;
+    this.#gateways.blame(gateway, failure);
+    this.#requeue(open, failure);
+    if (this.#queue.length > 0) await this.#waits.pause();
+  }
+
+  /**
+   * Gives the writes that must be sent again, and why.
+   * @param {number} gateway
+   * @param {Line[]} lines
+   * @param {number} bytes
+   * @returns {Promise<{open: Line[], failure?: NearwatchError}>}
+   */
+  async #tryAt(gateway, lines, bytes) {
     this.#metFullLog = false;
     try {
       const askedAt = performance.now();
-      ({ open, failure } = this.#settle(lines, await this.#ask(gateway, lines)));
+      const answers = await this.#ask(gateway, lines);
       if (bytes >= this.#batchBytes / 2 && performance.now() - askedAt < QUICK_MS) {
         this.#batchBytes = Math.min(2 * this.#batchBytes, BATCH_BYTES);
       }
-      if (!failure) return;
-      this.#gateways.blame(gateway, failure);
+      return this.#settle(lines, answers);
     } catch (cause) {
-      failure = this.#gateways.blame(gateway, cause);
-      failure.unknownId = false; // Only a line of the answer can speak of an id.
-      if ([0, 408, 412].includes(failure.status) && !wasNeverSent(cause)) this.#batchBytes = LEAST_BATCH_BYTES;
-      for (const line of lines) line.inDoubt ||= isInDoubt(failure) && !wasNeverSent(cause);
-      if (!failure.passing) {
-        for (const line of lines) giveUp(line, failure);
-        return;
-      }
+      const failure = this.#gateways.named(gateway, cause);
+      if (isLate(failure)) return { open: this.#guard.wasLate(lines, failure), failure };
+      if (failure.passing) return { open: lines, failure };
+      for (const line of lines) this.#guard.giveUp(line, failure);
+      return { open: [] };
     }
-    this.#requeue(open, failure);
-    if (this.#queue.length > 0) await this.#waits.waitOut(failure);
   }
 
   /**
@@ -139,48 +182,59 @@ export class WriteQueue {
    * @param {Line[]} lines
    */
   async #ask(gateway, lines) {
-    const text = await this.#gateways.write(gateway, lines.map(({ json }) => json).join("\n"));
-    const answers = text.trimEnd().split("\n").map(jsonOrNothing);
-    if (answers.length !== lines.length || !answers.every((answer) => isStored(answer) || answer?.error)) {
+    const answers = (await this.#guard.send(gateway, lines)).trimEnd().split("\n").map(jsonOrNothing);
+    if (answers.length !== lines.length || !answers.every((answer) => isStored(answer) || isRefusal(answer))) {
+      for (const line of lines) this.#guard.doubt(line);
       throw new NearwatchError(502, "the answer to a batch was incomplete");
     }
     return answers;
   }
 
   /**
-   * Gives the writes that this queue must send again, and why. A write keeps its place, unless it was refused
-   * singly or a later one is stored.
+   * Gives the writes that this queue must send again, and why. A write to a post keeps its place. Another loses it
+   * if it was refused singly or a later one is stored.
    * @param {Line[]} lines
    * @param {any[]} answers
    */
   #settle(lines, answers) {
     const lastStored = answers.map(isStored).lastIndexOf(true);
+    const lastStoredOf = new Map();
+    if (!answers.every(isStored)) {
+      for (const [i, { postId }] of lines.entries()) {
+        if (postId !== undefined && isStored(answers[i])) lastStoredOf.set(postId, i);
+      }
+    }
     const open = [];
     let failure;
+    let newest;
     for (const [i, line] of lines.entries()) {
       const { id, position, duplicate = false, error, ...ofEdit } = answers[i];
       if (isStored(answers[i])) {
         line.resolve({ id, position, duplicate, ...ofEdit });
         // A duplicate's position can be of any age.
-        if (!duplicate) this.#gateways.seen = position;
+        if (!duplicate) newest = position;
         continue;
       }
       const refused = refusal(error.status, error);
-      line.inDoubt ||= isInDoubt(refused);
+      if (isInDoubt(refused)) this.#guard.doubt(line);
       if (error.full) this.#metFullLog = true;
-      if (!refused.passing && refused.status !== 403) {
+      const isOwnFence = error.fenced === true && !line.hasOwnFence;
+      if (isOwnFence) this.#guard.wasFenced(refused);
+      const isFinal = !refused.passing && !isOwnFence;
+      if (isFinal && refused.status !== 403) {
         // The fault is in the write itself, so no earlier try stored it either.
         line.reject(refused);
-      } else if (!refused.passing || this.#isOutOfPatience(line)) {
-        giveUp(line, refused);
-        if (isInDoubt(refused)) failure = refused;
-      } else if (!this.#refused || line.isEdit || (i > lastStored && !error.singly)) {
+      } else if (isFinal || lastStoredOf.get(line.postId) > i) {
+        // Sent again, it would undo the later write to its post.
+        this.#guard.giveUp(line, refused);
+      } else if (!this.#refused || line.postId !== undefined || isOwnFence || (i > lastStored && !error.singly)) {
         open.push(line);
         failure = refused;
-      } else if (!this.#refused.offer(line)) {
-        giveUp(line, refused);
+      } else if (this.#isOutOfPatience(line) || !this.#refused.offer(line)) {
+        this.#guard.giveUp(line, refused);
       }
     }
+    if (newest !== undefined) this.#guard.saw(newest);
     if (lastStored >= 0) this.#moved();
     return { open, failure };
   }
@@ -204,10 +258,10 @@ export class WriteQueue {
     const all = this.#refused ? open.concat(this.#queue) : this.#queue.concat(open);
     this.#queue = [];
     for (const line of all) {
-      if (this.#isOutOfPatience(line)) giveUp(line, failure);
+      if (this.#isOutOfPatience(line)) this.#guard.giveUp(line, failure);
       else this.#queue.push(line);
     }
-    this.#unsubscribes = this.#queue.filter((line) => line.isUnsubscribe).length;
+    this.#removals = this.#queue.filter((line) => line.freesRoom).length;
     this.#refusals = failure.status === 429 || this.#metFullLog ? this.#refusals + 1 : 0;
     this.#ahead = 0;
   }
@@ -218,26 +272,14 @@ export class WriteQueue {
   }
 }
 
-/**
- * For a failure that says nothing of earlier tries.
- * @param {Line} line
- * @param {NearwatchError} failure
- */
-function giveUp(line, failure) {
-  line.reject(line.inDoubt ? afterDoubt(failure) : failure);
+/** @param {any} answer */
+function isStored(answer) {
+  return typeof answer?.position === "number";
 }
 
 /** @param {any} answer */
-function isStored(answer) {
-  return answer?.position !== undefined;
-}
-
-/**
- * Node tells this, and a browser does not.
- * @param {any} thrown By `fetch`.
- */
-function wasNeverSent(thrown) {
-  return thrown.cause?.code === "ECONNREFUSED";
+function isRefusal(answer) {
+  return Number.isInteger(answer?.error?.status) && typeof answer.error.detail === "string";
 }
 
 /**

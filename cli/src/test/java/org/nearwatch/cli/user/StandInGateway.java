@@ -18,6 +18,16 @@ final class StandInGateway implements AutoCloseable {
       throw new UncheckedIOException(e);
     }
     server.createContext("/", answers);
+    server.createContext(
+        "/v1/batch",
+        exchange -> {
+          // A client asks for the feed's position with an empty batch.
+          if ("0".equals(exchange.getRequestHeaders().getFirst("Content-Length"))) {
+            exchange.sendResponseHeaders(200, -1);
+          } else {
+            answers.handle(exchange);
+          }
+        });
     server.start();
   }
 

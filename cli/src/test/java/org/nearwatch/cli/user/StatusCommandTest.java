@@ -35,7 +35,7 @@ class StatusCommandTest {
 
   @Test
   void aWaitOutlastsAClusterThatIsStillStarting() throws Exception {
-    Answer busy = new Answer(503, "{'detail': 'starting'}");
+    Answer busy = new Answer(503, "{'status': 503, 'detail': 'starting'}");
     Answer planless = new Answer(200, "{'healthy': false, 'problems': ['there is no plan yet']}");
     answers.addAll(List.of(busy, busy, busy, planless, HEALTHY));
 
@@ -55,7 +55,7 @@ class StatusCommandTest {
 
   @Test
   void aWrongTokenIsNotWaitedOut() {
-    answers.addAll(List.of(new Answer(401, "{'detail': 'no such token'}"), HEALTHY));
+    answers.addAll(List.of(new Answer(401, "{'status': 401, 'detail': 'no such token'}"), HEALTHY));
     assertThatThrownBy(() -> statusWait(600)).hasMessageContaining("no such token");
   }
 

@@ -2,7 +2,6 @@ package org.nearwatch.client;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -71,9 +70,9 @@ public final class Changes implements AutoCloseable {
     }
 
     private void resumeFrom(long position, @Nullable String run) {
-      query = run == null ? query : query.inRun(run);
-      if (!query.after().equals(OptionalLong.of(position))) {
-        query = query.resumed(position);
+      ChangeQuery before = query;
+      query = (run == null ? query : query.inRun(run)).resumed(position);
+      if (!query.equals(before)) {
         pulse.madeHeadway();
         reader.tell(() -> listener.onResumable(position, query.run()));
       }

@@ -76,7 +76,7 @@ final class EventReader {
       if (!done.isDone()) {
         call.run();
       }
-    } catch (RuntimeException | Error e) {
+    } catch (Throwable e) { // Other languages throw checked exceptions freely.
       done.completeExceptionally(e);
     }
   }
@@ -98,7 +98,7 @@ final class EventReader {
         }
       }
       done.complete(null);
-    } catch (InterruptedException | RuntimeException e) {
+    } catch (InterruptedException | RuntimeException | Error e) {
       done.completeExceptionally(e);
     }
   }

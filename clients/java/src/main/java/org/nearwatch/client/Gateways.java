@@ -1,5 +1,8 @@
 package org.nearwatch.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
@@ -17,10 +20,16 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** HTTP to a list of gateways. It stays with one until that one fails. */
 final class Gateways {
+  /** One try of a call that is safe to repeat. */
+  interface Try<T> {
+    T at(int gateway) throws InterruptedException;
+  }
+
   /** A gateway answers within 5 s, if only with a 503. */
   static final Duration ANSWER_WAIT = Duration.ofSeconds(10);
 
@@ -33,8 +42,6 @@ final class Gateways {
 
   /** The URLs that have shown a bad certificate since any gateway last answered. */
   private final Set<String> untrusted = ConcurrentHashMap.newKeySet();
-
-  private volatile long seen;
 
   Gateways(
       HttpClient http,
@@ -61,27 +68,39 @@ final class Gateways {
     return Patience.isOver(patience, sinceNanos);
   }
 
-  /** A call without a body. Passing failures are retried, so it must be repeatable. */
-  String call(String method, String path) throws InterruptedException {
-    return answerTo(method, path).body();
+  /**
+   * A call without a body that is safe to repeat.
+   *
+   * @param isOwn tells a gateway's answer from what a proxy may send in its place
+   */
+  String call(String method, String path, Predicate<JsonNode> isOwn) throws InterruptedException {
+    return retried(
+        gateway -> {
+          String body = bodyOf(ask(gateway, method, path, ""));
+          if (!isOwn.test(Json.orMissing(body))) {
+            throw NearwatchException.foreignAnswer();
+          }
+          return body;
+        });
   }
 
-  /** The same, with the answer's headers. */
+  /** The same for any 2xx answer, with its headers. */
   HttpResponse<String> answerTo(String method, String path) throws InterruptedException {
+    return retried(
+        gateway -> {
+          HttpResponse<String> answer = ask(gateway, method, path, "");
+          bodyOf(answer);
+          return answer;
+        });
+  }
+
+  /** Tries one gateway after another, while the failures are passing and the patience lasts. */
+  <T> T retried(Try<T> call) throws InterruptedException {
     var waits = new Patience(patience);
     while (true) {
       int gateway = current.get();
       try {
-        HttpResponse<String> answer =
-            send(
-                gateway,
-                answerWait,
-                method,
-                path,
-                new byte[0],
-                HttpResponse.BodyHandlers.ofString());
-        bodyOf(answer);
-        return answer;
+        return call.at(gateway);
       } catch (NearwatchException failure) {
         if (failure.isPassing()) {
           leave(gateway);
@@ -91,36 +110,19 @@ final class Gateways {
     }
   }
 
-  /**
-   * One try of a batch. It names a position that the feed has reached, so that a gateway can refuse
-   * it if a proxy has held it for long. If that position is merely old, a new one is taken at once.
-   */
-  String write(int gateway, byte[] batch) throws InterruptedException {
-    for (boolean first = true; ; first = false) {
-      HttpResponse<String> answer =
-          send(
-              gateway,
-              answerWait,
-              "POST",
-              "/v1/batch",
-              batch,
-              HttpResponse.BodyHandlers.ofString(),
-              "Nearwatch-Seen",
-              Long.toString(seen));
-      if (answer.statusCode() == 412) {
-        saw(Json.orMissing(answer.body()).path("position").asLong());
-      }
-      if (answer.statusCode() != 412 || !first) {
-        return bodyOf(answer);
-      }
-    }
+  HttpResponse<String> ask(int gateway, String method, String path, String body)
+      throws InterruptedException {
+    return ask(gateway, method, path, body.getBytes(UTF_8));
   }
 
-  void saw(long position) {
-    seen = position;
+  HttpResponse<String> ask(int gateway, String method, String path, byte[] body, String... headers)
+      throws InterruptedException {
+    return send(
+        gateway, answerWait, method, path, body, HttpResponse.BodyHandlers.ofString(), headers);
   }
 
-  private static String bodyOf(HttpResponse<String> answer) {
+  /** Throws unless the answer is a 2xx. */
+  static String bodyOf(HttpResponse<String> answer) {
     if (answer.statusCode() / 100 != 2) {
       throw NearwatchException.of(answer.statusCode(), Json.orMissing(answer.body()));
     }

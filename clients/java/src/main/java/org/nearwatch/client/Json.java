@@ -16,6 +16,7 @@ import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.NumericNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.POJONode;
 import com.fasterxml.jackson.databind.node.TextNode;
@@ -45,7 +46,7 @@ public final class Json {
           .build();
 
   public static final ObjectMapper MAPPER =
-      new ObjectMapper(FACTORY)
+      new ExactMapper(FACTORY)
           .setDefaultPropertyInclusion(JsonInclude.Include.NON_NULL)
           .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
@@ -162,6 +163,19 @@ public final class Json {
     return characters
         .matcher(json)
         .replaceAll(found -> "\\\\u" + HexFormat.of().toHexDigits(found.group().charAt(0)));
+  }
+
+  /** Refuses NaN and the infinities, which JSON lacks and Jackson would send as texts. */
+  static void requireFinite(String name, JsonNode value) {
+    if (value instanceof NumericNode number && number.isNaN()) {
+      throw new NearwatchException(400, name + " must be a finite number, got " + value.asText());
+    } else if (value instanceof POJONode node && !(node.getPojo() instanceof RawValue)) {
+      requireFinite(name, MAPPER.valueToTree(node.getPojo()));
+    } else if (value.isArray()) {
+      value.forEach(element -> requireFinite(name, element));
+    } else {
+      value.properties().forEach(member -> requireFinite(member.getKey(), member.getValue()));
+    }
   }
 
   /** JSON that loses nothing when it is encoded as UTF-8. */

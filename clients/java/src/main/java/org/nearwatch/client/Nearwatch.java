@@ -22,7 +22,6 @@ import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -71,7 +70,7 @@ public final class Nearwatch implements AutoCloseable {
 
   /** Sends a post that is already in the API's form. */
   public CompletableFuture<Receipt> post(ObjectNode post) throws InterruptedException {
-    return write("post", "id", post);
+    return writes.add("post", "id", post, null);
   }
 
   /** Makes this the live post with its id, unless an equal one is. The cluster needs a store. */
@@ -81,7 +80,7 @@ public final class Nearwatch implements AutoCloseable {
 
   /** Puts a post that is already in the API's form, which may have a {@code key}. */
   public CompletableFuture<Receipt> put(ObjectNode post) throws InterruptedException {
-    return write("put", "key", post);
+    return writes.add("put", "key", post, null);
   }
 
   public CompletableFuture<Receipt> withdraw(String postId) throws InterruptedException {
@@ -91,17 +90,25 @@ public final class Nearwatch implements AutoCloseable {
   /** Withdraws under a key of your own, which makes a repeat harmless. */
   public CompletableFuture<Receipt> withdraw(String postId, @Nullable String key)
       throws InterruptedException {
-    return write(
-        "withdraw", "key", Json.MAPPER.createObjectNode().put("id", postId).put("key", key));
+    return writes.withdraw(postId, key, null);
+  }
+
+  /**
+   * Takes a source of posts, such as a nightly export, from whoever has written for it so far.
+   *
+   * @param source 1 to 128 of {@code A-Z a-z 0-9 . _ : -}. All callers share one space of names
+   * @throws NearwatchException which is fenced if another writer has claimed it during the call
+   */
+  public Claim claim(String source) throws InterruptedException {
+    return new Claim(writes, source, Sources.claim(gateways, source));
   }
 
   /** The live post with an id, as a match at no distance. */
   public Optional<Match> livePost(String id) throws InterruptedException {
-    String path = "/v1/posts/" + encoded(id);
     try {
-      return Optional.of(Json.answer(gateways.call("GET", path), Match.class));
+      return Optional.of(Json.answer(lookUp("/v1/posts/", id), Match.class));
     } catch (NearwatchException e) {
-      if (e.status() == 404) {
+      if (e.isUnknownId()) {
         return Optional.empty();
       }
       throw e;
@@ -115,26 +122,23 @@ public final class Nearwatch implements AutoCloseable {
 
   /** Sends a subscription that is already in the API's form. */
   public CompletableFuture<Receipt> subscribe(ObjectNode subscription) throws InterruptedException {
-    return write("subscribe", "key", subscription);
+    return writes.add("subscribe", "key", subscription, null);
   }
 
   public CompletableFuture<Receipt> unsubscribe(String id) throws InterruptedException {
-    return write("unsubscribe", "id", Json.MAPPER.createObjectNode().put("id", id));
-  }
-
-  private CompletableFuture<Receipt> write(String op, String retryField, ObjectNode fields)
-      throws InterruptedException {
-    ObjectNode line = Json.MAPPER.createObjectNode().<ObjectNode>setAll(fields).put("op", op);
-    if (!line.hasNonNull(retryField)) {
-      line.put(retryField, UUID.randomUUID().toString());
-    }
-    return writes.add(Json.encodable(Json.line(line)).getBytes(UTF_8), op);
+    return writes.add("unsubscribe", "id", Json.MAPPER.createObjectNode().put("id", id), null);
   }
 
   /** The result as of a position at or past all that was acknowledged or shown before. */
   public Result read(String id) throws InterruptedException {
-    String path = "/v1/subscriptions/" + encoded(id);
-    return Json.answer(gateways.call("GET", path), Result.class);
+    return Json.answer(lookUp("/v1/subscriptions/", id), Result.class);
+  }
+
+  private String lookUp(String folder, String id) throws InterruptedException {
+    return gateways.call(
+        "GET",
+        folder + encoded(id),
+        answer -> id.equals(answer.path("id").textValue()) && answer.path("position").isNumber());
   }
 
   /**
@@ -148,7 +152,8 @@ public final class Nearwatch implements AutoCloseable {
     String path = "/v1/subscriptions?limit=1000";
     path += owner == null ? "" : "&owner=" + encoded(owner);
     path += cursor == null ? "" : "&cursor=" + encoded(cursor);
-    return SubscriptionPage.of(gateways.call("GET", path));
+    return SubscriptionPage.of(
+        gateways.call("GET", path, page -> page.path("subscriptions").isArray()));
   }
 
   private static String encoded(String text) {
@@ -191,7 +196,8 @@ public final class Nearwatch implements AutoCloseable {
 
   /** Any other call that has no body and is safe to repeat, such as {@code GET /v1/cluster}. */
   public JsonNode call(String method, String path) throws InterruptedException {
-    return Json.orMissing(gateways.call(method, path));
+    boolean isOneObject = path.matches("/v1/(?!feed).*") && !method.equals("HEAD");
+    return Json.orMissing(gateways.call(method, path, answer -> answer.isObject() || !isOneObject));
   }
 
   /**

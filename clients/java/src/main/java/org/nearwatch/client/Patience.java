@@ -33,6 +33,10 @@ final class Patience {
     if (!failure.isPassing() || isOver(limit, startNanos)) {
       throw failure;
     }
+    pause();
+  }
+
+  void pause() throws InterruptedException {
     Thread.sleep(millis / 2 + ThreadLocalRandom.current().nextLong(millis));
     millis = Math.min(2 * millis, LONGEST_MILLIS);
   }

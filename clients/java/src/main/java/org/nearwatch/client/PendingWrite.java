@@ -1,30 +1,49 @@
 package org.nearwatch.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A line of a batch, from the call to its outcome. One {@link WriteQueue} has it at a time. */
 final class PendingWrite {
   final byte[] json;
-  final boolean isUnsubscribe;
 
-  /** A put or a withdrawal. It never loses its place, or it could undo a later one. */
-  final boolean isEdit;
+  /** Of a post, a put or a withdrawal. The writes to one id never change places. */
+  final @Nullable String postId;
 
+  /** An unsubscribe or a withdrawal, which a full cluster still takes. */
+  final boolean freesRoom;
+
+  /** The line names a source, so it is not under the client's own. */
+  final boolean hasOwnFence;
+
+  final @Nullable Claim claim;
   final CompletableFuture<Receipt> outcome = new CompletableFuture<>();
 
   /** When its patience began. */
   long sinceNanos = System.nanoTime();
 
+  /** Some try may have stored it, or may yet. */
   boolean inDoubt;
 
-  PendingWrite(byte[] json, String op) {
-    this.json = json;
-    isUnsubscribe = op.equals("unsubscribe");
-    isEdit = op.equals("put") || op.equals("withdraw");
+  /** The latest position by which a try may be dated. */
+  long latestDate = Long.MAX_VALUE;
+
+  PendingWrite(ObjectNode line, @Nullable Claim claim) {
+    this.claim = claim;
+    String op = line.path("op").asText();
+    json = Json.encodable(Json.line(line)).getBytes(UTF_8);
+    postId = op.endsWith("subscribe") ? null : line.path("id").asText();
+    freesRoom = op.equals("unsubscribe") || op.equals("withdraw");
+    hasOwnFence = line.hasNonNull("fence");
   }
 
-  /** For a failure that says nothing of earlier tries. */
-  void giveUp(NearwatchException failure) {
-    outcome.completeExceptionally(inDoubt ? failure.afterDoubt() : failure);
+  /** Notes a try of unknown outcome, which was sent when the feed had reached this position. */
+  void doubt(long seen) {
+    inDoubt = true;
+    boolean isHarmlessTwice = freesRoom && postId == null;
+    latestDate = isHarmlessTwice ? latestDate : Math.min(latestDate, seen);
   }
 }

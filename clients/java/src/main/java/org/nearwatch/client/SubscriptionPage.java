@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 public record SubscriptionPage(Map<String, Subscription> subscriptions, @Nullable String cursor) {
   static SubscriptionPage of(String answer) {
     JsonNode page = Json.answer(answer, JsonNode.class);
-    if (!page.path("subscriptions").isArray()) {
-      throw new NearwatchException(502, "an answer was malformed: it has no subscriptions");
-    }
     Map<String, Subscription> listed = new LinkedHashMap<>();
     for (JsonNode each : page.path("subscriptions")) {
       listed.put(each.path("id").asText(), Json.answer(each.toString(), Subscription.class));

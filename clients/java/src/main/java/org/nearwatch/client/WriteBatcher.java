@@ -1,6 +1,8 @@
 package org.nearwatch.client;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -8,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
+import org.jspecify.annotations.Nullable;
 
 /** Takes a client's writes, and tells their outcomes. */
 final class WriteBatcher {
@@ -36,14 +39,45 @@ final class WriteBatcher {
     ordered = new WriteQueue("nearwatch-writes", gateways, refused);
   }
 
-  /** Blocks while the queue is full. */
-  CompletableFuture<Receipt> add(byte[] json, String op) throws InterruptedException {
-    if (json.length > LINE_BYTES) {
-      return CompletableFuture.failedFuture(
-          new NearwatchException(413, "a write is at most 16 KiB, got " + json.length + " bytes")
-              .ofOneWrite());
+  CompletableFuture<Receipt> withdraw(String postId, @Nullable String key, @Nullable Claim claim)
+      throws InterruptedException {
+    ObjectNode fields = Json.MAPPER.createObjectNode().put("id", postId).put("key", key);
+    return add("withdraw", "key", fields, claim);
+  }
+
+  /**
+   * Blocks while the queue is full.
+   *
+   * @param retryField gets a random value if it has none
+   */
+  CompletableFuture<Receipt> add(
+      String op, String retryField, ObjectNode fields, @Nullable Claim claim)
+      throws InterruptedException {
+    ObjectNode line = Json.MAPPER.createObjectNode().<ObjectNode>setAll(fields).put("op", op);
+    if (!line.hasNonNull(retryField)) {
+      line.put(retryField, UUID.randomUUID().toString());
     }
-    var write = new PendingWrite(json, op);
+    if (claim != null && claim.isEnforced()) {
+      line.put("fence", claim.fence);
+    }
+    try {
+      return enqueue(checked(line, claim));
+    } catch (NearwatchException bad) {
+      return CompletableFuture.failedFuture(bad.ofOneWrite());
+    }
+  }
+
+  private static PendingWrite checked(ObjectNode line, @Nullable Claim claim) {
+    Json.requireFinite("", line);
+    var write = new PendingWrite(line, claim);
+    if (write.json.length > LINE_BYTES) {
+      throw new NearwatchException(
+          413, "a write is at most 16 KiB, got " + write.json.length + " bytes");
+    }
+    return write;
+  }
+
+  private CompletableFuture<Receipt> enqueue(PendingWrite write) throws InterruptedException {
     var receipt = new CompletableFuture<Receipt>();
     CompletableFuture<Receipt> continued =
         write.outcome.whenCompleteAsync(

@@ -1,17 +1,20 @@
 package org.nearwatch.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends what has gathered as one batch, one batch at a time, so that writes keep their order. Only
- * unsubscribes go ahead of writes that keep being refused for want of room, since they make the
- * room for those.
+ * unsubscribes and withdrawals go ahead of writes that keep being refused for want of room, since
+ * they make the room for those.
  */
 final class WriteQueue {
   /** Four batches: the sender always has a full one, and a fast caller cannot fill the heap. */
@@ -33,6 +36,7 @@ final class WriteQueue {
   private static final int REFUSALS_TO_OVERTAKE = 2;
 
   private final Gateways gateways;
+  private final WriteGuard guard;
   private final @Nullable WriteQueue refused;
   private final Deque<PendingWrite> queue = new ArrayDeque<>();
   private final Thread sender = new Thread(this::run);
@@ -41,17 +45,21 @@ final class WriteQueue {
   /** Callers that wait for room. Their writes are still taken after a close. */
   private int blocked;
 
-  /** How many are in the queue. They have room of their own, which refused posts cannot fill. */
-  private int unsubscribes;
+  /** How many in the queue free room. They have places that refused posts cannot fill. */
+  private int removals;
 
   /** How many tries in a row have got 429, or met a full log. */
   private int refusals;
 
   private boolean metFullLog;
 
-  /** How many unsubscribes have been moved to the head, and are still to be sent by themselves. */
+  /** How many removals have been moved to the head, and are still to be sent by themselves. */
   private int ahead;
 
+  /** The last try was followed by another at once, with a new date or epoch. */
+  private boolean wasLate;
+
+  private boolean wasFenced;
   private boolean isOvertaking;
   private int batchBytes = BATCH_BYTES;
   private Patience waits = Patience.endless();
@@ -59,11 +67,12 @@ final class WriteQueue {
   /**
    * Starts the sender.
    *
-   * @param refused takes the writes that were refused singly; null if this is that queue
+   * @param refused takes the subscribes that were refused singly; null if this is that queue
    */
   WriteQueue(String name, Gateways gateways, @Nullable WriteQueue refused) {
     this.gateways = gateways;
     this.refused = refused;
+    guard = new WriteGuard(gateways);
     sender.setName(name);
     sender.setDaemon(true);
     sender.start();
@@ -86,10 +95,10 @@ final class WriteQueue {
   }
 
   private synchronized boolean offer(PendingWrite write) {
-    if ((write.isUnsubscribe ? unsubscribes : queue.size()) >= QUEUED_LINES) {
+    if ((write.freesRoom ? removals : queue.size()) >= QUEUED_LINES) {
       return false;
     }
-    unsubscribes += write.isUnsubscribe ? 1 : 0;
+    removals += write.freesRoom ? 1 : 0;
     queue.add(write);
     notifyAll();
     return true;
@@ -122,17 +131,14 @@ final class WriteQueue {
       wait();
     }
     if (refusals >= REFUSALS_TO_OVERTAKE && !isOvertaking) {
-      List<PendingWrite> others = queue.stream().filter(write -> !write.isUnsubscribe).toList();
-      queue.removeIf(write -> !write.isUnsubscribe);
-      ahead = others.isEmpty() ? 0 : queue.size();
-      queue.addAll(others);
+      moveRemovalsAhead();
     }
     isOvertaking = ahead > 0;
     int lines = isOvertaking ? Math.min(ahead, BATCH_LINES) : BATCH_LINES;
     List<PendingWrite> batch = new ArrayList<>();
     for (int bytes = 0; !queue.isEmpty() && batch.size() < lines && bytes < batchBytes; ) {
       bytes += queue.element().json.length + 1;
-      unsubscribes -= queue.element().isUnsubscribe ? 1 : 0;
+      removals -= queue.element().freesRoom ? 1 : 0;
       batch.add(queue.remove());
     }
     ahead = Math.max(0, ahead - batch.size());
@@ -140,51 +146,91 @@ final class WriteQueue {
     return batch;
   }
 
+  /** A withdrawal stays behind an earlier write to its post. */
+  private void moveRemovalsAhead() {
+    List<PendingWrite> others = new ArrayList<>();
+    Set<String> waitingIds = new HashSet<>();
+    for (int left = queue.size(); left > 0; left--) {
+      PendingWrite write = queue.remove();
+      if (write.freesRoom && !waitingIds.contains(write.postId)) {
+        queue.add(write);
+      } else {
+        others.add(write);
+        if (write.postId != null) {
+          waitingIds.add(write.postId);
+        }
+      }
+    }
+    ahead = others.isEmpty() ? 0 : queue.size();
+    queue.addAll(others);
+  }
+
   private void send(List<PendingWrite> batch) throws InterruptedException {
-    int gateway = gateways.current();
-    NearwatchException failure;
-    metFullLog = false;
-    try {
-      failure = settle(batch, ask(gateway, batch));
-    } catch (NearwatchException whole) {
-      int status = whole.status();
-      if (status == 408 || status == 412 || (status == 0 && whole.isInDoubt())) {
-        batchBytes = LEAST_BATCH_BYTES;
+    for (PendingWrite write : batch) {
+      if (write.claim != null && write.claim.isSpent) {
+        guard.giveUp(
+            write, NearwatchException.unsent(0, "an earlier write under this claim was given up"));
       }
-      for (PendingWrite write : batch) {
-        write.inDoubt |= whole.isInDoubt();
-      }
-      if (!whole.isPassing()) {
-        batch.forEach(write -> write.giveUp(whole));
-        return;
-      }
-      failure = whole;
-    } catch (RuntimeException unforeseen) {
-      batch.forEach(write -> write.outcome.completeExceptionally(unforeseen));
+    }
+    batch.removeIf(write -> write.outcome.isDone());
+    if (batch.isEmpty()) {
       return;
     }
+    int gateway = gateways.current();
+    NearwatchException failure = tryAt(gateway, batch);
+    boolean isLate = failure != null && failure.isLate();
+    boolean isFenced = failure != null && failure.isFenced();
+    if ((isLate && !wasLate) || (isFenced && !wasFenced)) {
+      wasLate |= isLate;
+      wasFenced |= isFenced;
+      putBack(batch);
+      return;
+    }
+    wasLate = false;
+    wasFenced = false;
     if (failure != null) {
+      int status = failure.status();
+      if (status == 408 || isLate || (status == 0 && failure.isInDoubt())) {
+        batchBytes = LEAST_BATCH_BYTES;
+      }
       gateways.leave(gateway);
       if (requeue(batch, failure)) {
-        waits.waitOut(failure);
+        waits.pause();
       }
     }
   }
 
-  private List<JsonNode> ask(int gateway, List<PendingWrite> batch) throws InterruptedException {
-    var body = new ByteArrayOutputStream();
-    for (PendingWrite write : batch) {
-      body.writeBytes(write.json);
-      body.write('\n');
+  /** Why some of the batch must be sent again, or null. */
+  private @Nullable NearwatchException tryAt(int gateway, List<PendingWrite> batch)
+      throws InterruptedException {
+    metFullLog = false;
+    try {
+      return settle(batch, ask(gateway, batch));
+    } catch (NearwatchException whole) {
+      if (whole.isLate()) {
+        guard.wasLate(batch, whole);
+      } else if (!whole.isPassing()) {
+        batch.forEach(write -> guard.giveUp(write, whole));
+        return null;
+      }
+      return whole;
+    } catch (RuntimeException unforeseen) {
+      batch.forEach(write -> write.outcome.completeExceptionally(unforeseen));
+      return null;
     }
+  }
+
+  private List<JsonNode> ask(int gateway, List<PendingWrite> batch) throws InterruptedException {
     long askedNanos = System.nanoTime();
-    String text = gateways.write(gateway, body.toByteArray());
-    if (body.size() >= batchBytes / 2 && System.nanoTime() - askedNanos < QUICK_NANOS) {
+    String text = guard.send(gateway, batch);
+    int bytes = batch.stream().mapToInt(write -> write.json.length + 1).sum();
+    if (bytes >= batchBytes / 2 && System.nanoTime() - askedNanos < QUICK_NANOS) {
       batchBytes = Math.min(2 * batchBytes, BATCH_BYTES);
     }
     List<JsonNode> answers = text.lines().map(Json::orMissing).toList();
     if (answers.size() != batch.size()
-        || !answers.stream().allMatch(each -> isStored(each) || each.path("error").isObject())) {
+        || !answers.stream().allMatch(each -> isStored(each) || isRefusal(each))) {
+      batch.forEach(guard::doubt);
       throw new NearwatchException(502, "the answer to a batch was incomplete");
     }
     return answers;
@@ -192,12 +238,23 @@ final class WriteQueue {
 
   /**
    * Leaves in the batch only the writes that this queue must send again, and says why, or null if
-   * there are none. A write keeps its place, unless it was refused singly or a later one is stored.
+   * there are none. A write to a post keeps its place. Another loses it if it was refused singly or
+   * a later one is stored.
    */
   private @Nullable NearwatchException settle(List<PendingWrite> batch, List<JsonNode> answers) {
-    int lastStored = answers.size() - 1;
-    while (lastStored >= 0 && !isStored(answers.get(lastStored))) {
-      lastStored--;
+    int lastStored = -1;
+    Map<String, Integer> lastStoredOf = new HashMap<>();
+    boolean anyRefused = false;
+    for (int i = 0; i < answers.size(); i++) {
+      String id = batch.get(i).postId;
+      if (!isStored(answers.get(i))) {
+        anyRefused = true;
+        continue;
+      }
+      lastStored = i;
+      if (anyRefused && id != null) {
+        lastStoredOf.put(id, i);
+      }
     }
     List<PendingWrite> sent = List.copyOf(batch);
     batch.clear();
@@ -210,21 +267,29 @@ final class WriteQueue {
       }
       JsonNode error = answers.get(i).path("error");
       NearwatchException refusal = NearwatchException.of(error.path("status").asInt(), error);
-      write.inDoubt |= refusal.isInDoubt();
+      if (refusal.isInDoubt()) {
+        guard.doubt(write);
+      }
       metFullLog |= error.path("full").asBoolean();
-      if (!refusal.isPassing() && refusal.status() != 403) {
+      boolean isOwnFence = refusal.isFenced() && !write.hasOwnFence;
+      if (isOwnFence) {
+        guard.wasFenced(refusal);
+      }
+      boolean isFinal = !refusal.isPassing() && !isOwnFence;
+      if (isFinal && refusal.status() != 403) {
         // The fault is in the write itself, so no earlier try stored it either.
         write.outcome.completeExceptionally(refusal.ofOneWrite());
-      } else if (!refusal.isPassing() || gateways.isOutOfPatience(write.sinceNanos)) {
-        write.giveUp(refusal);
-        failure = refusal.isInDoubt() ? refusal : failure;
+      } else if (isFinal || lastStoredOf.getOrDefault(write.postId, -1) > i) {
+        // Sent again, it would undo the later write to its post.
+        guard.giveUp(write, refusal);
       } else if (refused == null
-          || write.isEdit
+          || write.postId != null
+          || isOwnFence
           || (i > lastStored && !error.path("singly").asBoolean())) {
         batch.add(write);
         failure = refusal;
-      } else if (!refused.offer(write)) {
-        write.giveUp(refusal);
+      } else if (gateways.isOutOfPatience(write.sinceNanos) || !refused.offer(write)) {
+        guard.giveUp(write, refusal);
       }
     }
     if (lastStored >= 0) {
@@ -234,7 +299,7 @@ final class WriteQueue {
     answers.stream()
         .filter(each -> isStored(each) && !each.has("duplicate"))
         .reduce((earlier, later) -> later)
-        .ifPresent(newest -> gateways.saw(newest.path("position").asLong()));
+        .ifPresent(newest -> guard.saw(newest.path("position").asLong()));
     return failure;
   }
 
@@ -251,23 +316,31 @@ final class WriteQueue {
     }
   }
 
+  /** Those that have no outcome yet go to the head of the queue. */
+  private synchronized void putBack(List<PendingWrite> batch) {
+    batch.removeIf(write -> write.outcome.isDone());
+    for (int i = batch.size() - 1; i >= 0; i--) {
+      queue.addFirst(batch.get(i));
+      removals += batch.get(i).freesRoom ? 1 : 0;
+    }
+    ahead += isOvertaking ? batch.size() : 0;
+  }
+
   /** Fails all that are out of patience, sent or not, and says whether any are left. */
   private synchronized boolean requeue(List<PendingWrite> batch, NearwatchException failure) {
     if (refused == null) {
       // These have lost their order already, and take turns.
       queue.addAll(batch);
     } else {
-      for (int i = batch.size() - 1; i >= 0; i--) {
-        queue.addFirst(batch.get(i));
-      }
+      putBack(batch);
     }
     for (PendingWrite write : queue) {
       if (gateways.isOutOfPatience(write.sinceNanos)) {
-        write.giveUp(failure);
+        guard.giveUp(write, failure);
       }
     }
     queue.removeIf(write -> write.outcome.isDone());
-    unsubscribes = (int) queue.stream().filter(write -> write.isUnsubscribe).count();
+    removals = (int) queue.stream().filter(write -> write.freesRoom).count();
     refusals = failure.status() == 429 || metFullLog ? refusals + 1 : 0;
     ahead = 0;
     notifyAll();
@@ -275,7 +348,11 @@ final class WriteQueue {
   }
 
   private static boolean isStored(JsonNode answer) {
-    return answer.has("position");
+    return answer.path("position").isNumber();
+  }
+
+  private static boolean isRefusal(JsonNode answer) {
+    return answer.at("/error/status").isInt() && answer.at("/error/detail").isTextual();
   }
 
   private static Receipt receipt(JsonNode answer) {

@@ -26,7 +26,8 @@ class ChangesTest {
         List.of(
             "event: progress\ndata: {'position':9,'run':'a'}\n\n" + CHANGE,
             "id: 10\n" + CHANGE.replace("]}", "],'run':'b'}"),
-            "{'detail':'no'}");
+            "event: progress\ndata: {'position':10,'run':'c'}\n\n",
+            "{'status':403,'detail':'no'}");
     List<String> queries = new CopyOnWriteArrayList<>();
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(
@@ -49,8 +50,8 @@ class ChangesTest {
           }
 
           @Override
-          public void onResumable(long position) {
-            resumable.add(position + " after " + seen.size());
+          public void onResumable(long position, String run) {
+            resumable.add(position + run + " after " + seen.size());
           }
         };
     try (Nearwatch client =
@@ -62,8 +63,10 @@ class ChangesTest {
     }
 
     String first = "part=1/4&every_ms=1000";
-    assertThat(queries).containsExactly(first, first + "&run=a&after=9", first + "&run=b&after=10");
-    assertThat(resumable).containsExactly("9 after 0", "10 after 2");
+    assertThat(queries)
+        .containsExactly(
+            first, first + "&run=a&after=9", first + "&run=b&after=10", first + "&run=c&after=10");
+    assertThat(resumable).containsExactly("9a after 0", "10b after 2", "10c after 2");
     assertThat(seen).hasSize(2);
     assertThat(seen.get(0).order()).containsExactly(11L, 3L);
     assertThat(seen.get(0).added()).map(Match::position).containsExactly(11L);
@@ -86,7 +89,7 @@ class ChangesTest {
     try (Nearwatch client =
             Nearwatch.at("http://127.0.0.1:" + server.getAddress().getPort()).connect();
         Changes changes = client.changes(ChangeQuery.fromNow(), change -> {})) {
-      assertThatThrownBy(changes.done()::join).hasRootCauseMessage("HTTP status 403");
+      assertThatThrownBy(changes.done()::join).hasMessageContaining("HTTP status 403");
       assertThat(changes.pulse.progress()).isEqualTo(9);
     } finally {
       server.stop(0);

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -66,8 +68,14 @@ class NearwatchTest {
   }
 
   private void answer(HttpExchange exchange) throws IOException {
-    paths.add(exchange.getRequestURI().getPath());
-    bodies.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+    String path = exchange.getRequestURI().getPath();
+    String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+    if (path.endsWith("/v1/batch") && body.isEmpty()) {
+      exchange.sendResponseHeaders(200, -1);
+      return;
+    }
+    paths.add(path);
+    bodies.add(body);
     Answer answer = script.remove();
     answer.headers().forEach(exchange.getResponseHeaders()::add);
     exchange.sendResponseHeaders(answer.status(), 0);
@@ -225,19 +233,71 @@ class NearwatchTest {
 
   @Test
   void whateverAListenerThrowsFailsItsWatch() {
-    for (Throwable thrown : List.of(new NearwatchException(503, "mine"), new AssertionError())) {
+    for (Throwable thrown :
+        List.of(new NearwatchException(503, "mine"), new AssertionError(), new IOException())) {
       script.add(new Answer(200, delta(10, 1, 5), true));
-      WatchListener listener =
-          result -> {
-            if (thrown instanceof Error error) {
-              throw error;
-            }
-            throw (RuntimeException) thrown;
-          };
+      WatchListener listener = result -> throwAsKotlinCan(thrown);
       assertThatThrownBy(() -> client.watch(List.of("s"), listener).done().join())
           .cause()
           .isSameAs(thrown);
     }
+  }
+
+  @SuppressWarnings("unchecked") // That is the trick.
+  private static <T extends Throwable> void throwAsKotlinCan(Throwable thrown) throws T {
+    throw (T) thrown;
+  }
+
+  @Test
+  void everyKindOfNumberKeepsItsDigits() throws InterruptedException {
+    script.add(new Answer(200, "{'position':7}", false));
+    script.add(new Answer(200, "{'position':8}", false));
+    Object[] numbers = {49.99f, new float[] {0.1f}, 1e-4, Long.MAX_VALUE, new BigDecimal("1.10")};
+    JsonNode data = Json.MAPPER.<ArrayNode>valueToTree(numbers).add(9.99f).addPOJO(19.99f);
+    client.put(new Post("p", 1, 2, "", null, data).withAttributes(Map.of("price", 49.99f))).join();
+    var range = new Subscription.Range(19.99f, 49.99f);
+    client.subscribe(Subscription.of(1, 2, 3, "bike").where(Map.of("price", range))).join();
+    assertThat(bodies.get(0))
+        .contains("[49.99,[0.1],0.00010,9223372036854775807,1.10,9.99,19.99]", "{\"price\":49.99}");
+    assertThat(bodies.get(1)).contains("{\"min\":19.99,\"max\":49.99}");
+  }
+
+  @Test
+  void aClaimsWritesNameItsEpochAndAreNotSentAgainOnceFenced() throws InterruptedException {
+    Claim claim = claimed();
+    script.add(new Answer(200, "{'error':{'status':409,'detail':'no','fenced':true}}", false));
+    assertThatThrownBy(claim.withdraw("p", null)::join)
+        .cause()
+        .matches(cause -> ((NearwatchException) cause).isFenced());
+    assertThat(bodies).hasSize(3);
+    assertThat(bodies.get(1)).contains("\"since\":7");
+    assertThat(bodies.get(2)).contains("\"fence\":\"shop@8\"");
+  }
+
+  @Test
+  void aClaimSendsNothingAfterAWriteThatMayYetBeStored() throws InterruptedException {
+    Claim claim = claimed();
+    script.add(new Answer(404, "<html>Not Found</html>", false));
+    assertThatThrownBy(claim.put(Post.of(1, 2, "bike").withId("p"))::join)
+        .hasMessageContaining("may have stored");
+    assertThatThrownBy(claim.withdraw("p", null)::join).hasMessageContaining("was given up");
+    assertThat(bodies).hasSize(3);
+  }
+
+  @Test
+  void aClaimThatCannotBeEnforcedYetWritesAsTheClientDoes() throws InterruptedException {
+    script.add(new Answer(409, "{'status':409,'detail':'no','unfinalized':true}", false));
+    script.add(new Answer(200, "{'position':9}", false));
+    Claim claim = client.claim("shop");
+    claim.withdraw("p", null).join();
+    assertThat(claim.isEnforced()).isFalse();
+    assertThat(bodies.get(1)).doesNotContain("fence");
+  }
+
+  private Claim claimed() throws InterruptedException {
+    script.add(new Answer(200, "{'epoch':0,'position':7}", false));
+    script.add(new Answer(200, "{'epoch':8}", false));
+    return client.claim("shop");
   }
 
   @Test
@@ -312,7 +372,7 @@ class NearwatchTest {
 
   @Test
   void aRefusedWatchFails() {
-    script.add(new Answer(401, "{'detail':'a token is needed'}", false));
+    script.add(new Answer(401, "{'status':401,'detail':'a token is needed'}", false));
     assertThatThrownBy(() -> client.watch(List.of("s"), result -> {}).done().join())
         .hasRootCauseMessage("a token is needed");
   }

@@ -68,13 +68,17 @@ class WritesTest {
   private void answer(HttpExchange exchange) throws IOException {
     try (exchange) {
       String path = exchange.getRequestURI().getPath();
-      paths.add(path);
       String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+      if (body.isEmpty()) {
+        exchange.sendResponseHeaders(200, -1);
+        return;
+      }
+      paths.add(path);
       int status = batchStatus.applyAsInt(paths.size());
       status = body.contains("\"post\"") && refusesPosts.getAsBoolean() ? 429 : status;
       batchLines.add(body.lines().count());
       seen.add(exchange.getRequestHeaders().getFirst("Nearwatch-Seen"));
-      var out = new StringBuilder(status == 412 ? "{\"position\":70}" : "");
+      var out = new StringBuilder(status == 200 ? "" : problem(status, ",\"position\":70"));
       boolean heldUp = false;
       for (String line : status == 200 ? body.lines().toList() : List.<String>of()) {
         String id = Json.orMissing(line).path("id").asText();
@@ -86,13 +90,15 @@ class WritesTest {
           ops.add(op);
         }
         out.append(
-            own == 200
-                ? "{\"position\":1}\n"
-                : "{\"error\":{\"status\":" + own + inProblem + "}}\n");
+            own == 200 ? "{\"position\":1}\n" : "{\"error\":" + problem(own, inProblem) + "}\n");
       }
       exchange.sendResponseHeaders(status, 0);
       exchange.getResponseBody().write(out.toString().getBytes(UTF_8));
     }
+  }
+
+  private static String problem(int status, String more) {
+    return "{\"status\":" + status + ",\"detail\":\"no\"" + more + "}";
   }
 
   private Nearwatch connect(Duration patience) {
@@ -126,12 +132,12 @@ class WritesTest {
   @ValueSource(ints = {429, 503})
   void refusedWritesHoldUpNoOther(int status) throws InterruptedException {
     var isFull = new AtomicBoolean(true);
-    lineStatus = (path, id) -> id.startsWith("refused") && isFull.get() ? status : 200;
+    lineStatus = (path, id) -> id.isEmpty() && isFull.get() ? status : 200;
     try (Nearwatch client = connect()) {
       List<CompletableFuture<Receipt>> refused = new ArrayList<>();
       for (int round = 0; round < 3; round++) {
         for (int i = 0; i < 2000; i++) {
-          refused.add(client.post(post("refused")));
+          refused.add(client.subscribe(Subscription.of(1, 2, 3, "bike")));
         }
         client.post(post("other")).join();
       }

@@ -87,11 +87,16 @@ class RecordBatchWriterTest {
       JsonNode write = Json.MAPPER.readTree(line);
       sent.add(write);
       int refusal = write.path("text").asInt();
-      answer.append(
-          refusal == 0 ? "{\"position\":1}\n" : "{\"error\":{\"status\":" + refusal + "}}\n");
+      answer.append(refusal == 0 ? "{\"position\":1}\n" : "{\"error\":" + problem(refusal) + "}\n");
     }
     exchange.sendResponseHeaders(status, 0);
-    exchange.getResponseBody().write(answer.toString().getBytes(UTF_8));
+    exchange
+        .getResponseBody()
+        .write((status == 200 ? answer.toString() : problem(status)).getBytes(UTF_8));
     exchange.close();
+  }
+
+  private static String problem(int status) {
+    return "{\"status\":" + status + ",\"detail\":\"no\"}";
   }
 }

@@ -1,0 +1,43 @@
+package org.nearwatch.client;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The right to write for a source, until anybody claims it again. From then on these writes fail as
+ * {@linkplain NearwatchException#isFenced fenced}, also those that were under way.
+ *
+ * <p>Once a write has failed that may yet be stored, the later ones fail too, since it could undo
+ * them. Claim again to go on.
+ */
+public final class Claim {
+  private final WriteBatcher writes;
+  final @Nullable String fence;
+  volatile boolean isSpent;
+
+  Claim(WriteBatcher writes, String source, OptionalLong epoch) {
+    this.writes = writes;
+    fence = epoch.isPresent() ? Sources.fence(source, epoch.getAsLong()) : null;
+  }
+
+  /** False until an upgrade from 0.4.0 is finalized. The writes are then like the client's own. */
+  public boolean isEnforced() {
+    return fence != null;
+  }
+
+  public CompletableFuture<Receipt> put(Post post) throws InterruptedException {
+    return put(Json.MAPPER.<ObjectNode>valueToTree(post));
+  }
+
+  /** Puts a post that is already in the API's form, which may have a {@code key}. */
+  public CompletableFuture<Receipt> put(ObjectNode post) throws InterruptedException {
+    return writes.add("put", "key", post, this);
+  }
+
+  public CompletableFuture<Receipt> withdraw(String postId, @Nullable String key)
+      throws InterruptedException {
+    return writes.withdraw(postId, key, this);
+  }
+}
