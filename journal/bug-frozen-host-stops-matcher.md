@@ -18,7 +18,6 @@ The history that a woken matcher reads first has waited in a socket too, and may
 
 **Cost.** 8 bytes for each tick on each link. `feed-read` 5 and `feed-tick` 2.
 
-**Left.** A snapshot names the last run that its source has heard of, not its tick's. So the stop remains possible for a matcher that fetches a group within 300 ms after an election, takes no step, and is then away until a trim. `TrimmedHistoryTest` shows that as a known bug.
-The store's `Ancestry` could use the stamps in place of its checksums.
+**Left.** [Two more ways to the same stop](bug-confirmed-tip-stops-matcher.md) were fixed later. The store's `Ancestry` could use the stamps in place of its checksums.
 
 **Tests.** `FrozenHostTest`. `TrimmedHistoryTest` has one and two elections, and a rollback into the very run that the ticks name, which must still stop the matcher. `ZoneLossTest` excuses no stop.

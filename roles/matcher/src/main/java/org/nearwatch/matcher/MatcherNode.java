@@ -171,6 +171,7 @@ public final class MatcherNode implements Node {
                   storage.bodies(),
                   kept,
                   losses,
+                  BodyCheck.Depth.LAST,
                   same -> {
                     if (!same) {
                       throw new IllegalStateException(

@@ -103,6 +103,7 @@ class ForgottenWritesTest {
   void aFolderOfAnEarlierReleaseServesNothingOnceItsPositionsAreUsedAgain() throws IOException {
     forget();
     makeOld("m3");
+    vouchFor("m3");
     usePositionsAgain();
     OTHERS.forEach(cluster::start);
     cluster.world.runFor(10_000);
@@ -126,29 +127,92 @@ class ForgottenWritesTest {
   }
 
   @Test
-  void aFolderOfAnEarlierReleaseIsUsedIfTheLogHasItsBodies() throws IOException {
+  void aFolderWithNoChecksumIsUsedOnceAnOperatorVouchesForIt() throws IOException {
     cluster.change(new Step.AddCopy(1, "m3", "test"));
     cluster.awaitCopies();
     cluster.node("m3").kill();
     makeOld("m3");
+    vouchFor("m3");
     cluster.start("m3");
     cluster.assertExact();
     assertThat(cluster.figure("m3", "copies_fetched_total")).isZero();
   }
 
   @Test
-  void aFolderOfTheFirstReleaseIsRefusedIfALaterOneGaveOutItsPositions() throws IOException {
+  void aFolderWithNoChecksumIsRefusedThoughItKeptNoForgottenPost() throws IOException {
+    forgetAtRest(() -> cluster.history.postUnwanted(100));
+    makeOld("m3");
+    IntStream.range(0, 100).forEach(_ -> cluster.history.post());
+    rest();
+    OTHERS.forEach(cluster::start);
+    cluster.world.runFor(10_000);
+
+    assertThat(cluster.liveGroups("m3")).isEmpty();
+    assertThat(cluster.status("m3").troubles())
+        .singleElement()
+        .extracting(Trouble::words)
+        .asString()
+        .contains("cannot prove", "files/vouched");
+  }
+
+  /** As a matcher of 0.1.0 did, which ran on while the log gave its positions out again. */
+  @Test
+  void anOldFolderIsRefusedIfItKeptAForgottenPostBeforeManyTrueOnes() throws IOException {
+    forgetAtRest(() -> IntStream.range(0, 200).forEach(_ -> cluster.history.post()));
+    SimDisk forgotten = cluster.node("m3").disk().copy();
+    List<String> forgottenFiles = cluster.files("m3", "bodies");
+    IntStream.range(0, 200).forEach(_ -> cluster.history.post());
+    List.of("r1", "r2", "m1", "m2").forEach(cluster::start);
+    for (int round = 0; round < 30; round++) {
+      IntStream.range(0, 10).forEach(_ -> cluster.history.subscribe(/* stands= */ true));
+      IntStream.range(0, 100).forEach(_ -> cluster.history.post());
+      rest();
+    }
+    cluster.world.runFor(1000);
+    cluster.wipe("m3");
+    cluster.awaitCopies();
+    assertThat(cluster.figure("m3", "bodies")).isGreaterThan(600);
+    cluster.node("m3").kill();
+    for (int i = 0; i < forgottenFiles.size(); i++) {
+      byte[] file = forgotten.readAll(forgottenFiles.get(i));
+      cluster
+          .node("m3")
+          .disk()
+          .writeAtomically(forgottenFiles.get(i).replaceFirst("0(...)$", "9$1"), file, file.length);
+    }
+    makeOld("m3");
+    vouchFor("m3");
+    cluster.start("m3");
+    cluster.world.runFor(10_000);
+
+    assertThat(cluster.liveGroups("m3")).isEmpty();
+    assertThat(cluster.status("m3").troubles())
+        .extracting(Trouble::harm)
+        .containsExactly(Trouble.Harm.LOST);
+  }
+
+  private void vouchFor(String matcher) throws IOException {
+    cluster.node(matcher).disk().writeAtomically("vouched", new byte[0], 0);
+  }
+
+  /** The log forgets just these writes, after which only m3 has a checkpoint. */
+  private void forgetAtRest(Runnable writes) {
     rest();
     cluster.node("m3").kill();
     cluster.change(new Step.AddCopy(1, "m3", "test"));
     Plan survivor = cluster.plan();
     long kept = cluster.entries();
-    cluster.history.postUnwanted(100);
+    writes.run();
     rest();
     cluster.start("m3");
     cluster.awaitCopies();
     OTHERS.forEach(name -> cluster.node(name).kill());
     cluster.loseAfter(kept, survivor);
+  }
+
+  @Test
+  void aFolderOfTheFirstReleaseIsRefusedIfALaterOneGaveOutItsPositions() throws IOException {
+    forgetAtRest(() -> cluster.history.postUnwanted(100));
     makeOld("m3");
     for (String file : cluster.files("m3", "checkpoint")) {
       makeStateVersion1(cluster.node("m3").disk(), file);
@@ -185,6 +249,7 @@ class ForgottenWritesTest {
   private void makeOld(String matcher) throws IOException {
     SimDisk disk = cluster.node(matcher).disk();
     disk.delete("feed-mark");
+    disk.delete("provenance");
     for (String file : cluster.files(matcher, "checkpoint")) {
       makeVersion1(disk, file);
     }

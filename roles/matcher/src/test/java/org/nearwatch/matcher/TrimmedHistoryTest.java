@@ -15,7 +15,6 @@ import org.nearwatch.core.plan.Branch;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.log.ModelConsensus;
-import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimDisk;
 
 /** A folder of a lost history returns when the log has trimmed all that could be compared. */
@@ -228,13 +227,28 @@ class TrimmedHistoryTest {
   /** Cutting the sources from the log prolongs the 300 ms in which they have not heard. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
-  @KnownBug(
-      value = "a snapshot names the last run that its source has heard of, not its last tick's",
-      failsWith = "the log has had a new leader, and no longer has the feed")
   void aMatcherThatFreezesAfterAFetchGoesOnThoughItsSourceHadNotHeardOfTheElection(long seed) {
     BackEnd cluster = fetchAfterAnElectionAndFreezeUntilATrim(seed, HOLDERS);
 
     assertThatCode(() -> cluster.world.runFor(15_000)).doesNotThrowAnyException();
+  }
+
+  /** The log tells its runs every 300 ms, and the freeze must come before it has. */
+  @ParameterizedTest
+  @ValueSource(ints = {50, 100, 200, 300, 400, 500, 600})
+  void aMatcherThatLostItsRunsGoesOnThoughItFreezesJustAfterItsStart(int millis) {
+    BackEnd cluster = withAThirdCopy(1);
+    cluster.node("m3").kill();
+    cluster.node("m3").disk().delete("provenance");
+    cutFrom(cluster, "r1", "r2");
+    cluster.start("m3");
+    cluster.world.runFor(millis);
+    cluster.node("m3").setPaused(true);
+    dropAndTrim(cluster);
+    cluster.node("m3").setPaused(false);
+
+    assertThatCode(() -> cluster.world.runFor(15_000)).doesNotThrowAnyException();
+    assertThat(cluster.status("m3").ready()).isTrue();
   }
 
   private static BackEnd fetchAfterAnElectionAndFreezeUntilATrim(long seed, List<String> unaware) {

@@ -28,6 +28,9 @@ import org.nearwatch.replica.MarkFile;
 public final class FeedMark {
   static final String FILE = "feed-mark";
 
+  /** An empty file, by which an operator vouches for a folder that has no point at all. */
+  public static final String VOUCHED = "vouched";
+
   /** Version 1 has only the newest point. */
   static final Format FORMAT = new Format("nearwatch-feed-mark", 2);
 
@@ -49,6 +52,7 @@ public final class FeedMark {
   private final MarkFile file;
   private final NavigableMap<Long, Point> atStart = new TreeMap<>();
   private final NavigableMap<Long, Point> marked = new TreeMap<>();
+  private final boolean vouched;
   private Point newest = new Point(0, 0);
   private long checkpointed;
 
@@ -58,6 +62,11 @@ public final class FeedMark {
     Objects.requireNonNullElse(file.read(FeedMark::readPoints), List.<Point>of())
         .forEach(this::addFound);
     marked.putAll(atStart);
+    vouched = env.disk().list().contains(VOUCHED);
+  }
+
+  public boolean isVouchedByOperator() {
+    return vouched;
   }
 
   /** The files that tie a folder to the backup of a cluster, whose feed ends at {@code end}. */

@@ -99,6 +99,16 @@ public final class Tips {
     }
   }
 
+  /**
+   * The last run that a state at this point may have seen. A tick names its run before the log
+   * tells the folder of it.
+   */
+  public long lastRunAt(FeedMark.@Nullable Point point) {
+    Tip tip = tips.get(point);
+    Runs known = provenance.vouched();
+    return tip != null && known.endOf(tip.named) < 0 ? tip.named : known.last();
+  }
+
   /** One that lies in another of this log's runs than it was last known in, if there is any. */
   public @Nullable Tip inDoubt(History log) {
     return tips.values().stream().filter(tip -> !tip.settle(log.runs())).findFirst().orElse(null);

@@ -20,14 +20,25 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Compares the last stored bodies of a span with the log's records, where there is no checksum to
- * compare. Two histories that have parted do not meet again, so if any body is of a forgotten one,
- * the last is. A body that either side cannot give proves nothing.
+ * Compares the stored bodies of a span with the log's records, where there is no checksum to
+ * compare. A body that either side cannot give proves nothing.
  */
 public final class BodyCheck implements FeedReader.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(BodyCheck.class);
 
-  /** More than one, since a client that sends its lost writes again may hit the same position. */
+  /** How far back to compare. */
+  public enum Depth {
+    /** Histories that have parted do not meet again, so if any body is forgotten, the last is. */
+    LAST,
+
+    /** As far as the feed reaches, since an early release could run on into another history. */
+    ALL
+  }
+
+  /**
+   * At a time. More than one, since a client that sends its lost writes again may hit the same
+   * position.
+   */
   private static final int BODIES = 64;
 
   /** Reading through this many records costs about what a new link does. */
@@ -35,9 +46,17 @@ public final class BodyCheck implements FeedReader.Listener {
 
   private final Env env;
   private final List<Address> logs;
+  private final BodyStore store;
+  private final Losses losses;
+  private final Depth depth;
   private final BooleanConsumer done;
   private final NavigableMap<Long, byte[]> unchecked = new TreeMap<>();
   private @Nullable FeedReader reader;
+
+  /** What lies before the bodies that are being compared, and is still to do. */
+  private long earlierAfter;
+
+  private long earlierThrough;
 
   /** {@code done} is given false if a body differs. */
   public BodyCheck(
@@ -46,14 +65,24 @@ public final class BodyCheck implements FeedReader.Listener {
       BodyStore store,
       Claims.Span span,
       Losses losses,
+      Depth depth,
       BooleanConsumer done) {
     this.env = env;
     this.logs = logs;
     this.done = done;
-    NewestBodies.find(env.loop(), store, span, losses, BODIES, found -> fetch(store, found));
+    this.store = store;
+    this.losses = losses;
+    this.depth = depth;
+    earlierAfter = span.after();
+    compare(span);
   }
 
-  private void fetch(BodyStore store, List<Long> found) {
+  private void compare(Claims.Span span) {
+    NewestBodies.find(env.loop(), store, span, losses, BODIES, this::fetch);
+  }
+
+  private void fetch(List<Long> found) {
+    earlierThrough = depth == Depth.ALL && !found.isEmpty() ? found.getFirst() - 1 : 0;
     long[] positions = found.stream().mapToLong(position -> position).toArray();
     store.fetch(
         positions,
@@ -70,10 +99,12 @@ public final class BodyCheck implements FeedReader.Listener {
   private void readAfter(long position) {
     close();
     unchecked.headMap(position, true).clear();
-    if (unchecked.isEmpty()) {
-      done.accept(true);
-    } else {
+    if (!unchecked.isEmpty()) {
       reader = new FeedReader(env, logs, unchecked.firstKey() - 1, this);
+    } else if (earlierAfter < earlierThrough) {
+      compare(new Claims.Span(earlierAfter, earlierThrough));
+    } else {
+      done.accept(true);
     }
   }
 
@@ -129,6 +160,7 @@ public final class BodyCheck implements FeedReader.Listener {
 
   @Override
   public void onTrimmed(long oldestPosition) {
+    earlierAfter = Math.max(earlierAfter, oldestPosition);
     long first = unchecked.firstKey();
     boolean wasRefused = reader == null || reader.position() == first - 1;
     readAfter(Math.max(wasRefused ? first : 0, oldestPosition));

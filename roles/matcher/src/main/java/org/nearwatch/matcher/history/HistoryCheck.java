@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.nearwatch.core.cluster.NodeStatus;
@@ -11,7 +12,9 @@ import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.feed.FeedCheck;
+import org.nearwatch.feed.History;
 import org.nearwatch.feed.PlanFollower;
+import org.nearwatch.feed.Runs;
 import org.nearwatch.matcher.disk.BodyStore;
 import org.nearwatch.matcher.disk.Claims;
 import org.nearwatch.matcher.disk.FeedMark;
@@ -29,7 +32,8 @@ import org.slf4j.LoggerFactory;
  * one.
  *
  * <p>The newest checksum that the log can judge speaks for all before it. What the disk has seen
- * since is judged by a {@link BodyCheck}.
+ * since is judged by a {@link BodyCheck}. Bodies cannot show a post that the folder lacks, so one
+ * with no checksum and no runs needs an operator's word.
  */
 public final class HistoryCheck {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryCheck.class);
@@ -52,7 +56,13 @@ public final class HistoryCheck {
   private final long seen;
   private final long askedAtMillis;
   private final Deque<FeedMark.Point> marks;
+  private final boolean isVouchedByOperator;
+
+  /** As told before any checksum was asked for, so that a confirmed one is known to lie in them. */
+  private Runs logRuns = Runs.NONE;
+
   private boolean differs;
+  private boolean unproven;
 
   /**
    * Begins to ask.
@@ -78,12 +88,39 @@ public final class HistoryCheck {
     reached = reached(storage);
     seen = Math.max(reached, leaptTo);
     askedAtMillis = env.loop().nowMillis();
+    isVouchedByOperator = storage.feedMark().isVouchedByOperator();
+    onNextHistory(this::begin);
+  }
+
+  private void onNextHistory(Consumer<History> then) {
+    plans.onHistory(
+        log -> {
+          plans.onHistory(_ -> {});
+          then.accept(log);
+        });
+  }
+
+  private void begin(History log) {
+    logRuns = log.runs();
     if (!marks.isEmpty() && marks.getLast().position() == seen) {
       askNext(0);
     } else {
       // A checkpoint may have no checksum, but the log must at least have come as far.
-      ask(new FeedMark.Point(seen, 0), _ -> askNext(0));
+      boolean needsProof =
+          marks.isEmpty() && reached == seen && notesNoRuns() && !isVouchedByOperator;
+      ask(
+          new FeedMark.Point(seen, 0),
+          logHasNoneEither -> {
+            unproven = needsProof && !logHasNoneEither;
+            if (!unproven) {
+              askNext(0);
+            }
+          });
     }
+  }
+
+  private boolean notesNoRuns() {
+    return provenance.runs().equals(Runs.NONE);
   }
 
   /** The last position that a checkpoint or a mark has, or 0 if there is none. */
@@ -109,7 +146,7 @@ public final class HistoryCheck {
         mark,
         same -> {
           if (same) {
-            tips.begin(mark, provenance.runs().at(mark.position()));
+            tips.begin(mark, logRuns.at(mark.position()));
             // A checksum of 0 shows only that 0.1.0 made both feeds this far.
             checkBodiesAfter(
                 mark.checksum() == 0 ? oldestPosition : mark.position(),
@@ -139,9 +176,8 @@ public final class HistoryCheck {
 
   /** Of what the log has trimmed, only its runs can tell whether it is what the folder has seen. */
   private void passByRuns(long oldestPosition) {
-    plans.onHistory(
+    onNextHistory(
         log -> {
-          plans.onHistory(_ -> {});
           provenance.heard(log);
           long shared = provenance.sharedWith(log);
           passed.accept(shared < oldestPosition ? shared : Math.max(reached, oldestPosition));
@@ -159,6 +195,7 @@ public final class HistoryCheck {
         bodies,
         new Claims.Span(position, reached),
         plans.plan().losses(),
+        notesNoRuns() ? BodyCheck.Depth.ALL : BodyCheck.Depth.LAST,
         same -> {
           differs = !same;
           if (same) {
@@ -174,6 +211,13 @@ public final class HistoryCheck {
     status.position(seen);
     if (differs) {
       status.trouble(Trouble.Harm.LOST, "its folder has seen another feed than the log's" + REMEDY);
+    } else if (unproven) {
+      status.trouble(
+          Trouble.Harm.LOST,
+          "its folder has no feed-mark, so it cannot prove that it has seen this log's feed, and"
+              + " serves nothing. Start it on an empty one. Or, if no log disks ever went back to"
+              + " an older state, start it again with an empty file files/"
+              + FeedMark.VOUCHED);
     } else if (env.loop().nowMillis() - askedAtMillis > ANSWER_MILLIS) {
       status.trouble(
           Trouble.Harm.NO_READS,
