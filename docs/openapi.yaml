@@ -16,6 +16,7 @@ paths:
       security: [{ post: [] }, { operate: [] }]
       parameters:
         - { $ref: "#/components/parameters/Seen" }
+        - { $ref: "#/components/parameters/Fence" }
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/Post" } } }
@@ -46,6 +47,7 @@ paths:
       parameters:
         - { $ref: "#/components/parameters/Id" }
         - { $ref: "#/components/parameters/Seen" }
+        - { $ref: "#/components/parameters/Fence" }
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/Put" } } }
@@ -76,6 +78,7 @@ paths:
         - { $ref: "#/components/parameters/Id" }
         - { name: key, in: query, description: Makes a retry safe., schema: { $ref: "#/components/schemas/Name" } }
         - { $ref: "#/components/parameters/Seen" }
+        - { $ref: "#/components/parameters/Fence" }
       responses:
         "200":
           description: As of the position, no post with the id is live.
@@ -104,6 +107,48 @@ paths:
         "401": { $ref: "#/components/responses/NoCredential" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/NotFound" }
+        "409": { $ref: "#/components/responses/Conflict" }
+        "429": { $ref: "#/components/responses/Busy" }
+        "431": { $ref: "#/components/responses/LongHeaders" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+        default: { $ref: "#/components/responses/Other" }
+  /v1/sources/{name}:
+    get:
+      operationId: source
+      summary: Read a source's epoch
+      security: [{ post: [] }, { operate: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/Source" }
+      responses:
+        "200":
+          description: The lowest position that a fence of this source may have, and the feed's end.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Epoch" } } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/NoCredential" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "409": { $ref: "#/components/responses/Conflict" }
+        "429": { $ref: "#/components/responses/Busy" }
+        "431": { $ref: "#/components/responses/LongHeaders" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+        default: { $ref: "#/components/responses/Other" }
+  /v1/sources/{name}/claim:
+    post:
+      operationId: claim
+      summary: End a source's earlier writers
+      security: [{ post: [] }, { operate: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/Source" }
+      requestBody:
+        content: { application/json: { schema: { $ref: "#/components/schemas/Claim" } } }
+      responses:
+        "200":
+          description: From now on, no write is stored whose fence has this source and a lower position.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Epoch" } } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/NoCredential" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "408": { $ref: "#/components/responses/Stalled" }
+        "415": { $ref: "#/components/responses/UnknownCoding" }
         "409": { $ref: "#/components/responses/Conflict" }
         "429": { $ref: "#/components/responses/Busy" }
         "431": { $ref: "#/components/responses/LongHeaders" }
@@ -138,6 +183,7 @@ paths:
       security: [{ subscribe: [] }, { operate: [] }]
       parameters:
         - { $ref: "#/components/parameters/Seen" }
+        - { $ref: "#/components/parameters/Fence" }
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/Subscription" } } }
@@ -250,6 +296,7 @@ paths:
       security: [{ post: [] }, { subscribe: [] }, { operate: [] }]
       parameters:
         - { $ref: "#/components/parameters/Seen" }
+        - { $ref: "#/components/parameters/Fence" }
       requestBody:
         required: true
         content: { application/x-ndjson: { schema: { $ref: "#/components/schemas/BatchLine" } } }
@@ -631,8 +678,14 @@ components:
     Seen:
       name: Nearwatch-Seen
       in: header
-      description: A position that the feed had reached when this try was sent, or 0.
+      description: A position that the feed had reached before the first try that may have been stored, or 0. A put or withdrawal with a key needs it.
       schema: { $ref: "#/components/schemas/Position" }
+    Fence:
+      name: Nearwatch-Fence
+      in: header
+      description: Refuses the request's new writes if the source was claimed after the position.
+      schema: { $ref: "#/components/schemas/Fence" }
+    Source: { name: name, in: path, required: true, schema: { type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._:-]{0,127}$" } }
     LastEventIdInQuery:
       name: lastEventId
       in: query
@@ -676,13 +729,13 @@ components:
       description: No such subscription was ever issued, no such post is live, or there is no such node.
       content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
     Conflict:
-      description: The id or key was used with other content, the cluster has no store, or the node cannot be forgotten yet.
+      description: The id or key was used with other content, the write is fenced, the cluster has no store or is not finalized, or the node cannot be forgotten yet.
       content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
     Late:
       description: The feed is far past Nearwatch-Seen. Nothing was stored.
       content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
     Undated:
-      description: The cluster has require_seen, and the write came without Nearwatch-Seen. Nothing was stored.
+      description: Nearwatch-Seen is missing from a put or withdrawal with a key, or from any write where the cluster has require_seen. Nothing was stored.
       content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
     Gone:
       description: Unsubscribed, given up as lost, or older than the retained feed.
@@ -715,6 +768,7 @@ components:
     Lon: { type: number, minimum: -180, maximum: 180 }
     K: { type: integer, minimum: 1, maximum: 20 }
     Name: { type: string, minLength: 1, maxLength: 128, description: At most 128 bytes of UTF-8. }
+    Fence: { type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._:-]{0,127}@[0-9]{1,16}$", description: A source and a position. }
     Strings: { type: array, items: { type: string } }
     Expiry: { type: string, format: date-time, description: When the post leaves. It needs a store. }
     Value: { type: [number, boolean, string], description: A string has at most 128 bytes. }
@@ -779,8 +833,16 @@ components:
     Subscription:
       unevaluatedProperties: false
       allOf: [{ $ref: "#/components/schemas/SubscriptionFields" }]
+    Claim:
+      type: object
+      additionalProperties: false
+      properties:
+        key: { $ref: "#/components/schemas/OptionalName" }
+        since: { oneOf: [{ $ref: "#/components/schemas/Position" }, { type: "null" }], description: Refuses this claim if the source was claimed after it. }
     BatchLine:
       unevaluatedProperties: false
+      properties:
+        fence: { oneOf: [{ $ref: "#/components/schemas/Fence" }, { type: "null" }], description: In place of Nearwatch-Fence. }
       oneOf:
         - allOf:
             - { type: object, required: [op], properties: { op: { const: post } } }
@@ -853,6 +915,15 @@ components:
         replaced: { $ref: "#/components/schemas/Position", description: "Of a put: the position of the post that it replaced." }
         removed: { type: boolean, description: "Of a withdrawal: whether a post was live." }
         duplicate: { const: true }
+    Epoch:
+      type: object
+      required: [source, epoch]
+      additionalProperties: false
+      properties:
+        source: { type: string }
+        epoch: { $ref: "#/components/schemas/Position" }
+        position: { $ref: "#/components/schemas/Position", description: "Of a read: the feed's end." }
+        duplicate: { const: true }
     BatchAnswer:
       oneOf:
         - { $ref: "#/components/schemas/Receipt" }
@@ -866,7 +937,9 @@ components:
         title: { type: string }
         status: { type: integer }
         detail: { type: string }
-        position: { $ref: "#/components/schemas/Position", description: "With 412: the next try's Nearwatch-Seen." }
+        position: { $ref: "#/components/schemas/Position", description: "With 412 or fenced: the feed's end." }
+        fenced: { type: boolean, description: "With 409: the source may have been claimed after the position given." }
+        unfinalized: { type: boolean, description: "With 409: the cluster takes no claims until its upgrade is finalized." }
         singly: { type: boolean, description: "In a line of a batch: the cause of this 429 or 503 does not hold up other writes." }
         full: { type: boolean, description: "In a line of a batch: the log's disks are full, and still take unsubscribes that come by themselves." }
     LivePost:

@@ -66,6 +66,7 @@ final class Batch {
           case REFUSED -> Status.REFUSED;
           case PASSED_OVER -> Status.UNKNOWN;
           case STALE -> Status.STALE;
+          case FENCED -> Status.FENCED;
         };
     long at = in.varlong();
     SubscriptionKey key = verdict.isInFeed() && isSubscribe(write) ? readKey(in, write, at) : null;
@@ -75,9 +76,12 @@ final class Batch {
             ? new Edit.Effect(in.bool(), in.varlong())
             : null;
     boolean isPlan = kind == Records.PLAN;
-    if (resent && (status == Status.CONFLICT || (status == Status.REJECTED && !isPlan))) {
-      // Another sending may be on its way still, and would be stored if the key expired or the plan
-      // changed first.
+    Fence fence = write.fence();
+    boolean isEarly = status == Status.FENCED && fence != null && fence.position() > at;
+    if (resent
+        && (status == Status.CONFLICT || (status == Status.REJECTED && !isPlan) || isEarly)) {
+      // Another sending may be on its way still, and would be stored if the key expired, the plan
+      // changed or the feed reached the fence first.
       return new Outcome(Status.UNKNOWN, 0, null);
     }
     if (resent && verdict == Verdict.SAME_ATTEMPT && write.isKeyed() && at <= seen) {

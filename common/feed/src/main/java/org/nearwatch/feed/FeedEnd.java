@@ -15,6 +15,10 @@ public final class FeedEnd {
   private long position;
   private int window;
   private int beats;
+
+  /** The last position whose retry key the leader had forgotten when it spoke, or 0. */
+  private long forgotten;
+
   private long lastSample;
   private long sampleBefore;
 
@@ -31,15 +35,22 @@ public final class FeedEnd {
 
   /** Whether a try comes too late, given a position that the feed had reached when it was sent. */
   public boolean isLongAfter(long seen) {
-    return seen < Math.min(position - window / 2, sampleBefore);
+    return seen < Math.min(position - remembered() / 2, sampleBefore);
+  }
+
+  /** A window that was widened brings back no key, so it takes a while to fill. */
+  private long remembered() {
+    return forgotten == 0 ? window : Math.min(window, position - forgotten);
   }
 
   /** Takes a new leader's word, and says whether the writer has been out of touch for too long. */
-  boolean announced(long end, int retryWindow) {
-    boolean jumped = end - position > retryWindow / 4;
+  boolean announced(long end, int retryWindow, long forgottenPosition) {
+    long missed = end - position;
     boolean wasKnown = isKnown();
     window = retryWindow;
+    forgotten = forgottenPosition;
     reached(end);
+    boolean jumped = missed > remembered() / 4;
     if (jumped) {
       lastSample = end;
       sampleBefore = end;

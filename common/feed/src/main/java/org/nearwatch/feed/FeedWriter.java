@@ -293,6 +293,10 @@ public final class FeedWriter {
     }
     Request request =
         new Request(id, batch, to, message, loop.nowMillis() + GIVE_UP_MILLIS, position);
+    List<Fence.Span> fences = Fence.Span.allOf(batch.writes.subList(from, to));
+    if (!fences.isEmpty()) {
+      message.u8(3).list(fences, Fence.Span::write);
+    }
     if (leader != null && request.isBarrier()) {
       send(request, leader);
     } else {
@@ -317,7 +321,8 @@ public final class FeedWriter {
     sent.put(request.id, request);
     sentBytes += request.message.size();
     arrivals.sent(request.id);
-    link.send(request.message);
+    int length = WriteProtocol.hasFences(link) ? request.message.size() : request.bytesBeforeFences;
+    link.send(request.message.array(), 0, length);
   }
 
   /** Turns to another leader, or none, and puts what is unanswered back in line, oldest first. */
@@ -455,8 +460,11 @@ public final class FeedWriter {
         }
         case LEADING -> {
           long term = in.varlong();
+          long end = in.varlong();
+          int window = in.varint();
+          long forgotten = WriteProtocol.hasFences(link) ? in.varlong() : 0;
           // A log node closes the link of a machine that sleeps, so this comes before any write.
-          if (feedEnd.announced(in.varlong(), in.varint()) && followsEnd) {
+          if (feedEnd.announced(end, window, forgotten) && followsEnd) {
             pauses.wake();
           }
           if (term >= leaderTerm) {
@@ -502,6 +510,7 @@ public final class FeedWriter {
     final Batch batch;
     final int to;
     final WireWriter message;
+    final int bytesBeforeFences;
     final long deadlineMillis;
 
     /** How far the feed was known to go before this was first sent. */
@@ -515,6 +524,7 @@ public final class FeedWriter {
       this.batch = batch;
       this.to = to;
       this.message = message;
+      bytesBeforeFences = message.size();
       this.deadlineMillis = deadlineMillis;
     }
 

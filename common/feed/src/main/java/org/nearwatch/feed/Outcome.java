@@ -6,7 +6,8 @@ import org.nearwatch.core.record.SubscriptionKey;
 /**
  * What became of one write.
  *
- * @param position where it stands, or where the first write with its retry key does; otherwise 0
+ * @param position where it stands, or where the first write with its retry key does. If it is
+ *     {@link Status#FENCED}, the feed's end, or for a claim its source's epoch. Otherwise 0
  * @param key of a subscribe that is stored or a duplicate; otherwise null
  * @param reason why it was {@link Status#REFUSED}, {@link Status#UNSERVED} or {@link
  *     Status#DISK_FULL}, in words for its sender; otherwise empty
@@ -40,6 +41,8 @@ public record Outcome(
     NO_STORE,
     /** It waited too long for its caller's share of the cluster. Nothing was stored. */
     OVER_SHARE,
+    /** Its {@link Fence} does not hold. Nothing was stored. */
+    FENCED,
     /** No leader answered in time. It may have been stored, or may yet be. */
     UNKNOWN
   }

@@ -29,9 +29,11 @@ public final class Write {
   private final long digest;
   private @Nullable Write secondAsk;
   private @Nullable Draft draft;
+  private @Nullable Fence fence;
 
   /**
-   * @param record a post, subscribe, unsubscribe, widen, fill or {@link Edit}; it is not copied
+   * @param record a post, subscribe, unsubscribe, widen, fill, {@link Edit} or {@link Claim}; it is
+   *     not copied
    * @param retryKey a post's id, or a subscribe's or an edit's key, which are separate name spaces.
    *     A second write with this key is a duplicate if its record is the same, and otherwise a
    *     conflict.
@@ -92,6 +94,23 @@ public final class Write {
     key = write.key;
     check = otherCheck;
     digest = write.digest;
+    fence = write.fence;
+  }
+
+  /** This write under a fence, if one is given and it has none of its own. */
+  public Write under(@Nullable Fence given) {
+    if (given == null || fence != null) {
+      return this;
+    }
+    var fenced = new Write(this, record, check);
+    fenced.fence = given;
+    fenced.draft = draft;
+    fenced.secondAsk = secondAsk == null ? null : secondAsk.under(given);
+    return fenced;
+  }
+
+  public @Nullable Fence fence() {
+    return fence;
   }
 
   /** This write, which an earlier release may also have stored with the other's plain record. */

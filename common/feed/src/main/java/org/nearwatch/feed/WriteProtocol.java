@@ -1,5 +1,6 @@
 package org.nearwatch.feed;
 
+import org.nearwatch.core.io.Link;
 import org.nearwatch.core.wire.Format;
 
 /**
@@ -8,8 +9,10 @@ import org.nearwatch.core.wire.Format;
  * <pre>
  *   to the log     id, count, then for each write: fingerprint, length, record; then a
  *                  byte of 1, if the subscribes that are not retries are to be refused, or
- *                  a byte of 2 and some groups, if those that fall into one are to be rejected
- *   LEADING        term, the feed's end, the retry window: send here, and again what has no answer
+ *                  a byte of 2 and some groups, if those that fall into one are to be rejected;
+ *                  then a byte of 3 and some {@link Fence.Span}s, if any write has a fence
+ *   LEADING        term, the feed's end, the retry window, the last position whose retry key is
+ *                  forgotten: send here, and again what has no answer
  *   NOT_LEADING
  *   DONE           the feed's end, then for each of the writer's requests in one entry: id, length,
  *                  and for each write: verdict, position[, anchor, lane][, changed:1, old]
@@ -21,10 +24,13 @@ import org.nearwatch.core.wire.Format;
  *
  * <p>A request with no writes is a barrier, and is answered with its {@link FeedWriter#floor}.
  * Anchor and lane follow a subscribe that is in the feed, and an {@link Edit.Effect} follows an
- * edit that is.
+ * edit that is. Version 7 has no fences, no claims and no forgotten position.
  */
 public final class WriteProtocol {
-  public static final Format SERVICE = new Format("feed-write", 7);
+  /** The format level from which the log takes claims and keeps to fences. */
+  public static final int FENCE_LEVEL = 2;
+
+  public static final Format SERVICE = new Format("feed-write", 7).raisedAt(FENCE_LEVEL);
 
   /** Often enough that a writer gives up a dead link well before its writes time out. */
   public static final long ALIVE_MILLIS = 250;
@@ -53,12 +59,16 @@ public final class WriteProtocol {
     CONFLICT,
     REJECTED,
     REFUSED,
-    /** Not looked at, since another write of the request shows that it was applied before. */
+    /**
+     * Not looked at, since another write of the request shows that it was applied before, or since
+     * the request may have lost its fences on the way.
+     */
     PASSED_OVER,
     /**
      * It rests on an answer of the store that may no longer be true, or follows an edit that does.
      */
-    STALE;
+    STALE,
+    FENCED;
 
     public boolean isInFeed() {
       return this == STORED || this == SAME_ATTEMPT || this == DUPLICATE;
@@ -66,4 +76,8 @@ public final class WriteProtocol {
   }
 
   private WriteProtocol() {}
+
+  public static boolean hasFences(Link link) {
+    return link.version() > 7;
+  }
 }

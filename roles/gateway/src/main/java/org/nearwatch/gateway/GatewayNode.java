@@ -62,6 +62,7 @@ public final class GatewayNode implements Node {
   public static final long PATIENCE_MILLIS = 5000;
 
   static final String NO_LEADER = "the log has no leader just now";
+  static final String LOG_IS_BEHIND = "too many writes are waiting for the log; nothing was stored";
 
   /** It leaves a write time for the log, before its client gives the gateway up. */
   private static final long STORE_PATIENCE_MILLIS = 3000;
@@ -74,8 +75,7 @@ public final class GatewayNode implements Node {
   /** Twice as often as the roster changes. */
   private static final long ROSTER_MILLIS = 250;
 
-  private final Problem logRefusal =
-      Problem.busy("too many writes are waiting for the log; nothing was stored");
+  private final Problem logRefusal = Problem.busy(LOG_IS_BEHIND);
   private final Loop loop;
   private final FormatLevel level;
   private final NodeSpec self;
@@ -288,6 +288,10 @@ public final class GatewayNode implements Node {
 
   public HistoryGuard history() {
     return history;
+  }
+
+  public Claims claims() {
+    return new Claims(writer, plans::plan);
   }
 
   public LateWrites lateWrites() {

@@ -10,14 +10,20 @@ public final class Problem extends RuntimeException {
 
   private final int status;
   private final long position;
+  private final String mark;
 
   /** Refusals are routine under overload, so a problem has no stack trace. */
   public Problem(int status, String detail) {
     this(status, detail, 0);
   }
 
-  Problem(int status, String detail, long position) {
+  public Problem(int status, String detail, long position) {
+    this(status, detail, position, "");
+  }
+
+  private Problem(int status, String detail, long position, String mark) {
     super(detail, null, false, false);
+    this.mark = mark;
     this.position = position;
     this.status = status;
   }
@@ -57,7 +63,7 @@ public final class Problem extends RuntimeException {
 
   /** The same problem in other words. */
   public Problem saying(String detail) {
-    return new Problem(status, detail, position);
+    return new Problem(status, detail, position, mark);
   }
 
   /** The HTTP status that goes with it. */
@@ -68,6 +74,16 @@ public final class Problem extends RuntimeException {
   /** The feed's end, if the caller needs it for its next try; otherwise 0. */
   public long position() {
     return position;
+  }
+
+  /** The same problem, with a member that is true in its document, by which programs know it. */
+  public Problem marked(String member) {
+    return new Problem(status, detail(), position, member);
+  }
+
+  /** Empty if it has none. */
+  public String mark() {
+    return mark;
   }
 
   public String detail() {

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.function.IntSupplier;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
-import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.WireWriter;
 
@@ -33,9 +32,7 @@ final class Audit {
   /** Call it after each entry. */
   void note(FeedState state, boolean alone) {
     if (state.applied().index() % EVERY_ENTRIES == 0 && state.rules().giveEqualStates()) {
-      state.write(scratch.clear());
-      long digest = state.keys().digest() + Bytes.checksum(scratch.array(), 0, scratch.size());
-      witnesses.testify(state.applied(), digest, alone);
+      witnesses.testify(state.applied(), state.digestOfAll(scratch), alone);
     }
   }
 

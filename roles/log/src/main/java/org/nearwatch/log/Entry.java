@@ -1,9 +1,11 @@
 package org.nearwatch.log;
 
 import org.nearwatch.core.wire.Format;
+import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.feed.Fence;
 import org.nearwatch.feed.Runs;
 
 /**
@@ -19,13 +21,15 @@ import org.nearwatch.feed.Runs;
  *   WRITES_OUTSIDE  some groups, then as WRITES, but a subscribe that falls into one is rejected
  *   LEAP_PAST  as LEAP, with the highest position that a running node has seen
  *   RUN       the id that the leader drew for its {@link Runs run}:8
+ *   FENCES    the {@link Fence.Span}s of the next item's writes. From version 4, and where the rules
+ *             keep epochs, no write is stored without it
  * </pre>
  *
  * <p>The id lets the node that proposed an entry know it again. Before version 3, a fingerprint has
  * no digest.
  */
 public final class Entry {
-  static final Format FORMAT = new Format("feed-entry", 3);
+  static final Format FORMAT = new Format("feed-entry", 3).raisedAt(2);
 
   enum Item {
     WRITES,
@@ -35,13 +39,20 @@ public final class Entry {
     RULES,
     WRITES_OUTSIDE,
     LEAP_PAST,
-    RUN
+    RUN,
+    FENCES
   }
 
   private Entry() {}
 
+  /** Begins an entry whose items every format level has. */
   static WireWriter begin(long id, long wallMillis, Rules rules, int itemBytes) {
-    WireWriter out = FORMAT.write(new WireWriter(itemBytes + 96)).i64(id).varint(wallMillis);
+    return begin(id, wallMillis, rules, itemBytes, FormatLevel.FIRST);
+  }
+
+  static WireWriter begin(long id, long wallMillis, Rules rules, int itemBytes, int level) {
+    WireWriter out =
+        FORMAT.at(level).write(new WireWriter(itemBytes + 96)).i64(id).varint(wallMillis);
     rules.write(out.u8(Item.RULES.ordinal()));
     return out;
   }
@@ -62,6 +73,7 @@ public final class Entry {
         switch (in.oneOf(Item.values())) {
           case RULES -> Rules.read(in);
           case RUN -> in.i64();
+          case FENCES -> in.list(Fence.Span::read);
           case SEAL_KEY -> in.bytes();
           case WRITES, WRITES_BUT_SUBSCRIBES -> any = in.varint() > 0;
           case WRITES_OUTSIDE -> {

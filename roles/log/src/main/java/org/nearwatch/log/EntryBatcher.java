@@ -19,14 +19,10 @@ import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.LinkHandler;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Losses;
-import org.nearwatch.core.plan.PlanChange;
-import org.nearwatch.core.record.Records;
-import org.nearwatch.core.wire.MalformedException;
+import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.ClusterKey;
-import org.nearwatch.feed.Edit;
-import org.nearwatch.feed.Fingerprint;
 import org.nearwatch.feed.History;
 import org.nearwatch.feed.Runs;
 import org.nearwatch.feed.StallDetector;
@@ -91,6 +87,7 @@ final class EntryBatcher {
       @Nullable NodeStatus suspicion) {}
 
   private final Loop loop;
+  private final FormatLevel level;
   private final Consensus consensus;
   private final TickLength length;
   private final DoubleSupplier strain;
@@ -98,6 +95,7 @@ final class EntryBatcher {
   private final BooleanSupplier needsSealKey;
   private final DiskSpace space;
   private final LongSupplier feedEnd;
+  private final LongSupplier forgotten;
   private final Shortfall shortfall;
 
   /** The id of the last request that came over each link. */
@@ -130,11 +128,14 @@ final class EntryBatcher {
       BooleanSupplier needsSealKey,
       DiskSpace space,
       LongSupplier feedEnd,
+      LongSupplier forgotten,
       DoubleSupplier strain,
       Shortfall shortfall) {
     this.feedEnd = feedEnd;
+    this.forgotten = forgotten;
     this.shortfall = shortfall;
     this.loop = env.loop();
+    level = env.level();
     this.consensus = consensus;
     this.strain = strain;
     length = new TickLength(settings.get(Setting.TICK_MILLIS), loop.nowMillis());
@@ -261,7 +262,8 @@ final class EntryBatcher {
   private void announce(Link link) {
     Reply reply = takesWrites() ? Reply.LEADING : Reply.NOT_LEADING;
     WireWriter message = new WireWriter().u8(reply.ordinal()).varint(term);
-    link.send(message.varint(feedEnd.getAsLong()).varint(rules.retryWindow()));
+    message.varint(feedEnd.getAsLong()).varint(rules.retryWindow());
+    link.send(WriteProtocol.hasFences(link) ? message.varint(forgotten.getAsLong()) : message);
   }
 
   private boolean hasRoom() {
@@ -302,7 +304,7 @@ final class EntryBatcher {
       requests.add(waiting.removeFirst());
     }
     waitingBytes -= bytes;
-    WireWriter entry = Entry.begin(nextId, loop.wallMillis(), rules, bytes);
+    WireWriter entry = Entry.begin(nextId, loop.wallMillis(), rules, bytes, level.current());
     entry.u8(Entry.Item.RUN.ordinal()).i64(run);
     if (needsSealKey.getAsBoolean()) {
       byte[] key = new byte[ClusterKey.SECRET_BYTES];
@@ -321,58 +323,6 @@ final class EntryBatcher {
     consensus.propose(entry.toBytes());
   }
 
-  /**
-   * Throws unless well-formed writes come next, since an entry that could not be applied would stop
-   * every log node. Says whether the log's disks have room for them.
-   */
-  private boolean checkWrites(WireReader in) {
-    if (in.remaining() > WriteProtocol.MAX_REQUEST_BYTES) {
-      throw new MalformedException("a request of " + in.remaining() + " bytes is too long");
-    }
-    boolean fit = true;
-    for (int left = in.varint(); left > 0; left--) {
-      in.skip(Fingerprint.BYTES);
-      int length = in.varint();
-      int at = in.skip(length);
-      if (length > 0 && Records.kind(in.array(), at) == Records.PLAN) {
-        // It always fits: dropping a dead matcher's copies is what lets the feed be trimmed.
-        PlanChange.fromRecord(in.array(), at, length);
-      } else {
-        Edit.checkWrite(in.array(), at, length);
-        fit &= !(adds(in.array(), at, length) ? space.refusesPosts() : space.refusesUnsubscribes());
-      }
-    }
-    return fit;
-  }
-
-  /** Whether a write brings a post or a subscription. Others end one, or keep results whole. */
-  private static boolean adds(byte[] data, int at, int length) {
-    return switch (Records.kind(data, at)) {
-      case Records.POST, Records.SUBSCRIBE -> true;
-      case Records.EDIT -> Edit.read(data, at, length).post() != null;
-      default -> false;
-    };
-  }
-
-  /** Reads what follows a request's last write, and gives what precedes its writes in an entry. */
-  private static byte[] readHead(WireReader in) {
-    WireWriter head = new WireWriter(1);
-    if (!in.hasMore()) {
-      return head.u8(Entry.Item.WRITES.ordinal()).toBytes();
-    }
-    switch (in.u8()) {
-      case 1 -> head.u8(Entry.Item.WRITES_BUT_SUBSCRIBES.ordinal());
-      case 2 ->
-          head.u8(Entry.Item.WRITES_OUTSIDE.ordinal())
-              .list(in.list(WireReader::varint), (group, out) -> out.varint(group));
-      default -> throw new MalformedException("a request goes on past its last write");
-    }
-    if (in.hasMore()) {
-      throw new MalformedException("a request goes on past its last write");
-    }
-    return head.toBytes();
-  }
-
   private final class Writer implements LinkHandler {
     @Override
     public void onOpen(Link link) {
@@ -387,11 +337,16 @@ final class EntryBatcher {
       }
       long id = in.varlong();
       writers.replace(link, id);
-      int from = in.offset();
-      boolean fit = checkWrites(in);
-      int to = in.offset();
-      byte[] head = readHead(in);
-      if (!fit) {
+      boolean fences = level.current() >= WriteProtocol.FENCE_LEVEL;
+      var writes = new CheckedWrites(in, fences);
+      if (fences && !writes.isEmpty() && !WriteProtocol.hasFences(link)) {
+        // A detour from before the finalize. The next one will speak the level's version.
+        link.close();
+        onClosed(link);
+      } else if (!fences && writes.hasClaim()) {
+        // No entry may hold it until this node has applied the finalize that its writer has seen.
+        link.send(new WireWriter().u8(Reply.BUSY.ordinal()).varint(id));
+      } else if (!writes.fit(space)) {
         refusedFull++;
         link.send(
             new WireWriter().u8(Reply.DISK_FULL.ordinal()).varint(id).string(space.refusal()));
@@ -400,7 +355,15 @@ final class EntryBatcher {
         link.send(new WireWriter().u8(Reply.BUSY.ordinal()).varint(id));
       } else {
         waiting.addLast(
-            new Request(link, loop.nowMillis(), id, head, in.array(), from, to, new WireWriter()));
+            new Request(
+                link,
+                loop.nowMillis(),
+                id,
+                writes.head,
+                in.array(),
+                writes.from,
+                writes.to,
+                new WireWriter()));
         waitingBytes += waiting.getLast().cost();
         if (waiting.size() == 1) {
           arm();

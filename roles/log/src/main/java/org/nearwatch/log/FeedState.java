@@ -2,6 +2,7 @@ package org.nearwatch.log;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -21,11 +22,14 @@ import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.feed.Claim;
 import org.nearwatch.feed.ClusterKey;
 import org.nearwatch.feed.Edit;
+import org.nearwatch.feed.Fence;
 import org.nearwatch.feed.Fingerprint;
 import org.nearwatch.feed.History;
 import org.nearwatch.feed.Runs;
+import org.nearwatch.feed.Source;
 import org.nearwatch.feed.WriteProtocol.Verdict;
 
 /**
@@ -67,6 +71,10 @@ final class FeedState {
   private Plan plan = Plan.EMPTY;
   private Runs runs = Runs.NONE;
   private Admission admission = new Admission();
+  private Epochs epochs = new Epochs();
+
+  /** Those of the entry's next writes; null unless an item has named them. */
+  private @Nullable List<Fence.Span> fences;
 
   private WireWriter records = new WireWriter(0);
   private int tickFrom;
@@ -121,6 +129,11 @@ final class FeedState {
   /** How many records there have ever been. */
   long ordinal() {
     return ordinal;
+  }
+
+  /** The last position whose retry key is no longer remembered, or 0. */
+  long forgottenPosition() {
+    return positionOf(keys.oldest() - 1);
   }
 
   Plan plan() {
@@ -230,6 +243,7 @@ final class FeedState {
             leap(Leaps.targetPast(seen, position, wallMillis), List.of(), effects);
           }
         }
+        case FENCES -> fences = in.list(Fence.Span::read);
         case RUN -> runs = runs.with(in.i64(), position);
         case RULES -> adopt(Rules.read(in).at(plan.level()), effects);
       }
@@ -287,8 +301,11 @@ final class FeedState {
             && wasApplied(new WireReader(data, in.offset(), in.remaining()));
     // Nearly every request is fresh. Its writes can then only repeat each other.
     long searchedAfter = fresh ? ordinal : RetryKeys.ABSENT;
+    // A leader that has yet to apply a finalize drops fences, though a claim may be in the log.
+    boolean mayLackFences = rules.keepEpochs() && fences == null;
+    BitSet fenced = takeFences();
     boolean heldUp = false;
-    for (int left = in.varint(); left > 0; left--) {
+    for (int index = 0, count = in.varint(); index < count; index++) {
       long key = in.i64();
       long check = in.i64();
       long digest = readDigest(in);
@@ -298,8 +315,10 @@ final class FeedState {
       Verdict verdict;
       if (found == RetryKeys.ABSENT && !admits && Records.kind(data, at) == Records.SUBSCRIBE) {
         verdict = Verdict.REFUSED;
-      } else if (found == RetryKeys.ABSENT && spent) {
+      } else if (found == RetryKeys.ABSENT && (spent || mayLackFences)) {
         verdict = Verdict.PASSED_OVER;
+      } else if (found == RetryKeys.ABSENT && fenced.get(index)) {
+        verdict = Verdict.FENCED;
       } else if (found == RetryKeys.ABSENT) {
         verdict =
             heldUp ? Verdict.STALE : store(key, check, digest, data, at, length, closed, effects);
@@ -317,7 +336,11 @@ final class FeedState {
       if (verdict != Verdict.STORED) {
         trail = Terms.mix(trail ^ found) + verdict.ordinal();
       }
-      if (verdicts != null) {
+      if (verdicts != null && verdict == Verdict.FENCED) {
+        boolean isClaim = Records.kind(data, at) == Records.CLAIM;
+        verdicts.u8(verdict.ordinal());
+        verdicts.varint(isClaim ? epochOf(Claim.read(data, at, length).source()) : position);
+      } else if (verdicts != null) {
         verdicts.u8(verdict.ordinal()).varint(positionOf(found));
         if (Records.kind(data, at) == Records.SUBSCRIBE && verdict.isInFeed()) {
           verdicts.i32(keys.anchor(found)).u16(keys.lane(found));
@@ -326,6 +349,28 @@ final class FeedState {
         }
       }
     }
+  }
+
+  /** Which of the next writes have a fence that does not hold. */
+  private BitSet takeFences() {
+    BitSet fenced = new BitSet();
+    for (Fence.Span span : fences == null ? List.<Fence.Span>of() : fences) {
+      if (!holds(span.fence().source(), span.fence().position())) {
+        fenced.set(span.from(), span.to());
+      }
+    }
+    fences = null;
+    return fenced;
+  }
+
+  /** A position past the feed's end would pass the next claim too. */
+  private boolean holds(Source source, long since) {
+    return since >= epochOf(source) && since <= position;
+  }
+
+  /** A leap may have lost claims, so it counts as one of every source. */
+  private long epochOf(Source source) {
+    return Math.max(epochs.of(source), leaps.isEmpty() ? 0 : leaps.getLast().to() + 1);
   }
 
   /**
@@ -381,6 +426,7 @@ final class FeedState {
       case Records.POST -> storedIf(storePost(key, check, digest, data, at, length));
       case Records.PLAN -> storedIf(storePlan(key, check, data, at, length, effects));
       case Records.EDIT -> storeEdit(key, check, digest, Edit.read(data, at, length));
+      case Records.CLAIM -> storeClaim(key, check, digest, Claim.read(data, at, length));
       case Records.WIDEN, Records.FILL -> storeRefill(key, check, data, at, length);
       default -> storedIf(storeStamped(key, check, digest, data, at, length, closed));
     };
@@ -388,6 +434,17 @@ final class FeedState {
 
   private static Verdict storedIf(boolean stored) {
     return stored ? Verdict.STORED : Verdict.REJECTED;
+  }
+
+  private Verdict storeClaim(long key, long check, long digest, Claim claim) {
+    if (!rules.keepEpochs()) {
+      return Verdict.REJECTED;
+    } else if (!holds(claim.source(), claim.since().orElse(position))) {
+      return Verdict.FENCED;
+    }
+    append(key, check, digest, 0, 0, Records.note(), 0, 1);
+    epochs.claim(claim.source(), position);
+    return Verdict.STORED;
   }
 
   /** The note comes last, and its row has the edit's retry key and answer. */
@@ -572,6 +629,19 @@ final class FeedState {
 
   /** Writes all but the retry keys, which have files of their own. */
   void write(WireWriter out) {
+    writeSmallParts(out);
+    if (rules.keepEpochs()) {
+      epochs.write(out);
+    }
+  }
+
+  /** Equal on two nodes whose whole states are. The large parts keep their own digests. */
+  long digestOfAll(WireWriter scratch) {
+    writeSmallParts(scratch.clear());
+    return keys.digest() + epochs.digest() + Bytes.checksum(scratch.array(), 0, scratch.size());
+  }
+
+  private void writeSmallParts(WireWriter out) {
     rules.write(out);
     writeFeed(out.varint(keys.oldest()).i32(checksum).i32(planChecksum).i64(trail));
     if (rules.keepRuns()) {
@@ -606,6 +676,7 @@ final class FeedState {
     state.plan = Plan.read(in);
     state.admission = Admission.read(in);
     state.runs = state.rules.keepRuns() ? Runs.read(in) : Runs.NONE;
+    state.epochs = state.rules.keepEpochs() ? Epochs.read(in) : new Epochs();
     return state;
   }
 }

@@ -95,6 +95,7 @@ public final class LogNode implements Node {
             this::needsSealKey,
             space,
             this::appliedPosition,
+            this::forgottenPosition,
             new TickStrain(env.loop(), board)::get,
             shortfall);
     copies = new FetchServer(env, keeper, escrow, () -> consensus.leadingTerm() > 0);
@@ -170,6 +171,11 @@ public final class LogNode implements Node {
 
   private void noteCommitted(LogPoint point) {
     consensus.noteCommitted(point);
+  }
+
+  private long forgottenPosition() {
+    Ledger ledger = keeper.ledger();
+    return ledger == null ? 0 : ledger.state().forgottenPosition();
   }
 
   private long appliedPosition() {

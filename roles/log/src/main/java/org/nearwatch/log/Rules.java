@@ -21,14 +21,15 @@ import org.nearwatch.core.wire.WireWriter;
  *     each surge has an allowance of its own; with 6 there is no allowance, every leap goes by the
  *     clock and has its gap in the plan, a restore makes another cluster, and a lost id can be
  *     unsubscribed; with 7 a cluster that rules before 6 restored keeps a name of its own, and a
- *     forced leap names a position to pass; with 8 the state has the runs of its leaders
+ *     forced leap names a position to pass; with 8 the state has the runs of its leaders; with 9 it
+ *     has the {@link Epochs}
  * @param retryWindow for how many records a retry key is remembered
  */
 record Rules(int version, int retryWindow) {
   /** That of the first format level. Later ones come into force by the plan alone. */
   static final int VERSION = 8;
 
-  private static final Format KNOWN = new Format("feed-rules", VERSION);
+  private static final Format KNOWN = new Format("feed-rules", VERSION).raisedAt(2);
 
   /** What a node proposes while it leads. */
   static Rules proposed(Settings settings) {
@@ -80,6 +81,10 @@ record Rules(int version, int retryWindow) {
 
   boolean keepRuns() {
     return version > 7;
+  }
+
+  boolean keepEpochs() {
+    return version > 8;
   }
 
   void write(WireWriter out) {

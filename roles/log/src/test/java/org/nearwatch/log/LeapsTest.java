@@ -117,7 +117,7 @@ class LeapsTest {
   }
 
   private FeedState forcedTheOldWay(FeedState from) {
-    WireWriter entry = Entry.FORMAT.write(new WireWriter()).i64(0).varint(nowMillis);
+    WireWriter entry = Entry.FORMAT.only(3).write(new WireWriter()).i64(0).varint(nowMillis);
     return apply(copy(from), entry.u8(Entry.Item.LEAP.ordinal()).toBytes());
   }
 

@@ -66,7 +66,8 @@ class OverloadTest {
   private final class SlowLeader implements LinkHandler {
     @Override
     public void onOpen(Link link) {
-      link.send(new WireWriter().u8(Reply.LEADING.ordinal()).varint(1).varint(0).varint(1000));
+      link.send(
+          new WireWriter().u8(Reply.LEADING.ordinal()).varint(1).varint(0).varint(1000).varint(0));
     }
 
     @Override

@@ -96,13 +96,11 @@ class RulesTest {
   @Test
   void rulesOfALaterVersionStopTheNode() throws IOException {
     Replay replay = new Replay(Story.WINDOW);
-    byte[] entry = naming(new Rules(Rules.VERSION + 1, 1));
+    byte[] entry = naming(new Rules(10, 1));
 
     assertThatThrownBy(() -> replay.apply(entry))
         .isInstanceOf(Format.UnknownVersionException.class)
-        .hasMessage(
-            "feed-rules version %d is unknown: this release reads version %d",
-            Rules.VERSION + 1, Rules.VERSION);
+        .hasMessage("feed-rules version 10 is unknown: this release reads versions 8 to 9");
   }
 
   private static byte[] naming(Rules rules) {

@@ -27,7 +27,7 @@ class UpgradeIT {
   private static final Path OLD = Programs.HOME;
   private static final String OLD_SHARD = "nearwatch-shard\1";
   private static final String NEW_SHARD = "nearwatch-shard\2";
-  private static final String NEW_ENTRY = "feed-entry\4";
+  private static final String NEW_ENTRY = "feed-entry\5";
   private static final String NEW_STEP = "a step of the next release";
   private static final String NEW_MESSAGE = "a message of the next release";
   private static final String TOO_NEW = " is at format level 3, and this release knows only";
@@ -128,7 +128,7 @@ class UpgradeIT {
 
   private void assertNewFormatsAreUsed() throws Exception {
     for (NodeProcess log : cluster.withRole("log")) {
-      cluster.awaitNode(log, "to take the new rules", is -> is.path("feed_rules").asInt() == 9);
+      cluster.awaitNode(log, "to take the new rules", is -> is.path("feed_rules").asInt() == 10);
       await("new entries at " + log, () -> has(log.dir, NEW_ENTRY));
     }
     for (NodeProcess store : cluster.withRole("store")) {

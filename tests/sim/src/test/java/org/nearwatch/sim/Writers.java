@@ -247,6 +247,7 @@ final class Writers {
           WRITES_ARE_STORED_ONCE.require(sent.rival != null, () -> "a conflict with no rival");
           refused(sent);
         }
+        case FENCED -> throw new AssertionError("a write with no fence was fenced");
         case UNKNOWN -> {}
       }
       if (outcome.isInFeed() && sent.chances == 1) {

@@ -43,6 +43,9 @@ public final class Records {
   /** Only on the way to the log, which makes removes, a post and a note of it. */
   public static final byte EDIT = 9;
 
+  /** Only on the way to the log, which makes a note of it. */
+  public static final byte CLAIM = 10;
+
   public static final int MAX_K = 20;
   public static final int MAX_KEYWORDS = 5;
 

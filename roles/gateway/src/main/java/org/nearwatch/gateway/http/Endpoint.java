@@ -19,6 +19,8 @@ enum Endpoint {
   LIST("GET /v1/subscriptions?owner&limit&cursor", Right.LIST),
   UNSUBSCRIBE("DELETE /v1/subscriptions/{id}", Right.SUBSCRIBE),
   BATCH("POST /v1/batch", Right.POST, Right.SUBSCRIBE),
+  SOURCE("GET /v1/sources/{name}", Right.POST),
+  CLAIM("POST /v1/sources/{name}/claim", Right.POST),
   RESULT("GET /v1/subscriptions/{id}?min_position&run&token", Right.SUBSCRIBE, READ),
   EVENTS(
       "GET /v1/subscriptions/{id}/events?min_position&lastEventId&run&progress_ms&token",
@@ -69,7 +71,7 @@ enum Endpoint {
   boolean givesPositions() {
     return switch (this) {
       case POST, PUT_POST, WITHDRAW, SUBSCRIBE, UNSUBSCRIBE, BATCH -> true;
-      case LIVE_POST, RESULT, EVENTS, WATCH, CHANGES, FEED -> true;
+      case SOURCE, CLAIM, LIVE_POST, RESULT, EVENTS, WATCH, CHANGES, FEED -> true;
       default -> false;
     };
   }

@@ -31,6 +31,7 @@ final class RequestDispatcher {
   private final Shared shared;
   private final Origins origins;
   private final WriteCalls writes;
+  private final SourceCalls sources;
   private final ReadCalls reads;
   private final OperatorCalls operator;
   private final @Nullable DemoControls demo;
@@ -41,6 +42,7 @@ final class RequestDispatcher {
     this.shared = shared;
     this.origins = origins;
     writes = new WriteCalls(shared);
+    sources = new SourceCalls(shared.node().claims());
     reads = new ReadCalls(shared);
     operator = new OperatorCalls(shared);
   }
@@ -168,6 +170,8 @@ final class RequestDispatcher {
       case EVENTS -> reads.events(exchange, caller, variable, query);
       case WATCH -> reads.watch(exchange, caller, query);
       case READ_TOKEN -> reads.readToken(exchange, caller, variable, query);
+      case SOURCE -> sources.look(exchange, variable);
+      case CLAIM -> sources.claim(exchange, variable);
       case CHANGES -> ChangeCall.start(shared, exchange, caller, query);
       case FEED -> operator.feed(exchange, query);
       case CLUSTER -> operator.cluster(exchange);

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.feed.Fence;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.GatewayNode;
@@ -12,6 +13,7 @@ import org.nearwatch.gateway.LateWrites;
 import org.nearwatch.gateway.Problem;
 import org.nearwatch.gateway.json.Answers;
 import org.nearwatch.gateway.json.Limits;
+import org.nearwatch.gateway.json.SourceJson;
 
 /**
  * Takes one request's writes to the node's loop, in one run or in several, and brings the outcomes
@@ -19,6 +21,7 @@ import org.nearwatch.gateway.json.Limits;
  */
 final class WriteSender {
   private static final String SEEN = "Nearwatch-Seen";
+  private static final String FENCE = "Nearwatch-Fence";
   private static final Outcome UNASKED = new Outcome(Outcome.Status.UNKNOWN, 0, null);
   private static final String OUT_OF_TIME =
       "the batch has used its %d s, so this line was not stored; send the refused lines again"
@@ -31,6 +34,9 @@ final class WriteSender {
   /** A position that the feed had reached when the request was sent, if its sender names one. */
   private final long seen;
 
+  /** That of the writes which have none of their own. */
+  private final @Nullable Fence fence;
+
   /** When the first run came to the node's loop, to which this is confined. */
   private @Nullable Long beganMillis;
 
@@ -38,12 +44,23 @@ final class WriteSender {
     this.shared = shared;
     this.exchange = exchange;
     node = shared.node();
-    String text = exchange.request.headers().get(SEEN);
+    String text = header(SEEN);
     seen = text == null ? LateWrites.UNDATED : Query.parse(SEEN, text, 0, Limits.POSITION);
+    String fenceText = header(FENCE);
+    fence = fenceText == null ? null : SourceJson.fence(FENCE, fenceText);
+  }
+
+  private @Nullable String header(String name) {
+    List<String> values = exchange.request.headers().getAll(name);
+    if (values.size() > 1) {
+      throw Problem.invalid(name, "given once", values.size() + " values");
+    }
+    return values.isEmpty() ? null : values.getFirst();
   }
 
   /** Stores a run, or tells {@code refused} why none of it was stored. */
-  void append(List<Write> writes, Consumer<List<Outcome>> then, Consumer<Problem> refused) {
+  void append(List<Write> run, Consumer<List<Outcome>> then, Consumer<Problem> refused) {
+    List<Write> writes = fence == null ? run : run.stream().map(each -> each.under(fence)).toList();
     BiConsumer<List<Write>, Consumer<List<Outcome>>> again =
         (asks, done) ->
             send(

@@ -14,15 +14,24 @@ public final class Answers {
 
   /** Why a write is not in the feed, or null if it is. */
   public static @Nullable Problem problem(Line.Good line, Outcome outcome) {
+    if (outcome.isInFeed()) {
+      return null;
+    }
+    return failure(
+        outcome,
+        line.op() == Op.POST
+            ? "id " + Problem.quote(line.id())
+            : "key " + Problem.quote(line.key()));
+  }
+
+  /** Why a write is not in the feed, given in words what a retry of it is known by. */
+  public static Problem failure(Outcome outcome, String name) {
     return switch (outcome.status()) {
-      case STORED, DUPLICATE -> null;
+      case STORED, DUPLICATE -> throw new IllegalArgumentException("no failure: " + outcome);
       case CONFLICT ->
           new Problem(
-              409,
-              "%s %s was used before with other content; a retry must repeat it unchanged"
-                  .formatted(
-                      line.op() == Op.POST ? "id" : "key",
-                      Problem.quote(line.op() == Op.POST ? line.id() : line.key())));
+              409, name + " was used before with other content; a retry must repeat it unchanged");
+      case FENCED -> fenced(outcome.position());
       case REJECTED ->
           Problem.unavailable("no matcher takes subscriptions yet; nothing was stored");
       case REFUSED -> Problem.busy(outcome.reason());
@@ -39,6 +48,13 @@ public final class Answers {
               "the log did not answer in time, so the write may or may not be stored; a retry is"
                   + " safe with the same id or key");
     };
+  }
+
+  public static Problem fenced(long feedEnd) {
+    String detail =
+        "the source may have another writer: it was claimed after the position given, or the log"
+            + " cannot rule that out, as after a restore; nothing was stored";
+    return new Problem(409, detail, feedEnd).marked("fenced");
   }
 
   public static Problem overShare() {
@@ -105,6 +121,9 @@ public final class Answers {
     out.raw(",\"status\":").number(problem.status());
     if (problem.position() > 0) {
       out.raw(",\"position\":").number(problem.position());
+    }
+    if (!problem.mark().isEmpty()) {
+      out.raw(",\"").raw(problem.mark()).raw("\":true");
     }
     return out.raw(",\"detail\":").string(problem.detail());
   }

@@ -2,11 +2,14 @@ package org.nearwatch.gateway.json;
 
 /** The limits that the API promises. */
 public final class Limits {
-  /** One post or subscribe. In a batch, without its {@code op}, {@code id} and {@code key}. */
+  /**
+   * One post or subscribe. In a batch, without its {@code op}, {@code id}, {@code key} and {@code
+   * fence}.
+   */
   public static final int WRITE_BYTES = 16 << 10;
 
   /** A line of a batch, with room for those members. */
-  static final int LINE_BYTES = WRITE_BYTES + 512;
+  static final int LINE_BYTES = WRITE_BYTES + 768;
 
   /** A batch, or the body of a watch. */
   public static final int BODY_BYTES = 16 << 20;

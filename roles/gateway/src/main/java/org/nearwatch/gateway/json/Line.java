@@ -1,7 +1,9 @@
 package org.nearwatch.gateway.json;
 
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.feed.Fence;
 import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.Problem;
 import org.nearwatch.gateway.Seal;
@@ -15,6 +17,10 @@ public sealed interface Line {
    * @param key empty if it has none
    */
   record Good(Op op, String id, String key, Write write) implements Line {
+    Good under(@Nullable Fence fence) {
+      return fence == null ? this : new Good(op, id, key, write.under(fence));
+    }
+
     /**
      * By how much the record outgrows twice its JSON, which is room for a text and its words.
      * Spelling out ligatures can make it twelve times as long.

@@ -25,9 +25,12 @@ public enum Op {
 
   static final String NAMES = "post, put, withdraw, subscribe or unsubscribe";
 
-  /** What a line of a batch may have, before its {@code op} is known. */
+  /**
+   * What a line of a batch may have, before its {@code op} is known. Any kind may have the first
+   * two.
+   */
   static final List<String> LINE_FIELDS =
-      Stream.concat(Stream.of("op"), Stream.of(values()).flatMap(op -> op.fields.stream()))
+      Stream.concat(Stream.of("op", "fence"), Stream.of(values()).flatMap(op -> op.fields.stream()))
           .distinct()
           .toList();
 
@@ -46,7 +49,7 @@ public enum Op {
   }
 
   private int findForeign() {
-    return IntStream.range(1, LINE_FIELDS.size())
+    return IntStream.range(2, LINE_FIELDS.size())
         .map(i -> fields.contains(LINE_FIELDS.get(i)) ? 0 : 1 << i)
         .sum();
   }

@@ -15,6 +15,7 @@ import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.feed.Fence;
 import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.Keeping;
 import org.nearwatch.gateway.Problem;
@@ -50,6 +51,8 @@ public final class WriteParser {
   private @Nullable Op op;
   private String id = "";
   private String key = "";
+  private String fenceText = "";
+  private @Nullable Fence fence;
   private double lat;
   private double lon;
   private int k;
@@ -89,7 +92,7 @@ public final class WriteParser {
    * @throws Problem if it breaks a rule
    */
   public Line.Good parse(@Nullable Op given, byte[] bytes, int from, int to) {
-    Line.Good line = build(read(given, bytes, from, to));
+    Line.Good line = build(read(given, bytes, from, to)).under(fence);
     if (line.op() == Op.PUT || (!words.mightHaveDiffered() && !keywordWords.mightHaveDiffered())) {
       return line;
     }
@@ -167,6 +170,7 @@ public final class WriteParser {
   private int addedBytes(Op kind) {
     String named = id.isEmpty() ? "" : ",\"id\":\"" + id + "\"";
     named += key.isEmpty() ? "" : ",\"key\":\"" + key + "\"";
+    named += fence == null ? "" : ",\"fence\":\"" + fenceText + "\"";
     return ByteBufUtil.utf8Bytes(",\"op\":\"" + kind + "\"" + named);
   }
 
@@ -181,6 +185,7 @@ public final class WriteParser {
     data.clear();
     id = "";
     key = "";
+    fence = null;
     lat = Double.NaN;
     lon = Double.NaN;
     k = 0;
@@ -195,6 +200,11 @@ public final class WriteParser {
       case "op" -> op = op(value);
       case "id" -> id = value.name();
       case "key" -> key = value.name();
+      case "fence" -> {
+        value.requireString();
+        fenceText = value.parser.getText();
+        fence = SourceJson.fence(field, fenceText);
+      }
       case "lat" -> lat = coordinate(value);
       case "lon" -> lon = coordinate(value);
       case "k" -> k = (int) value.wholeNumber(1, Records.MAX_K);

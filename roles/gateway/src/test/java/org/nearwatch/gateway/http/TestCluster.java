@@ -42,6 +42,7 @@ import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Tick;
+import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.delivery.Bodies;
 import org.nearwatch.delivery.server.DeliveryServer;
 import org.nearwatch.engine.Engine;
@@ -149,6 +150,18 @@ final class TestCluster implements AutoCloseable {
     CompletableFuture.runAsync(log.consensus()::leap, tasks::add).join();
     await("the leap", () -> leaptTo() > 0);
     return node.seal().idOf(new SubscriptionKey(leaptTo() - 1, 0, 0, 0, 0));
+  }
+
+  /** Goes to the newest format level, and waits until the gateway knows. */
+  void raiseLevel() {
+    int newest = FormatLevel.ofThisRelease().newest();
+    Runnable raise =
+        () -> {
+          log.propose(
+              new PlanChange(node.view().plan().version(), List.of(new Step.SetLevel(newest))));
+          world.await("the level", 30_000, () -> node.view().plan().level() == newest);
+        };
+    CompletableFuture.runAsync(raise, tasks::add).join();
   }
 
   private long leaptTo() {

@@ -1,0 +1,42 @@
+package org.nearwatch.feed;
+
+import java.util.OptionalLong;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.wire.MalformedException;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+
+/**
+ * A write that ends a source's earlier writers. The log stores it as a note, whose position is the
+ * source's <em>epoch</em>, and from then on refuses whatever has a {@link Fence} below that.
+ *
+ * <pre>
+ *   kind  source:16  whether it has a position:1  [since]
+ * </pre>
+ *
+ * @param since the position of the claim's own fence, if it has one
+ */
+public record Claim(Source source, OptionalLong since) {
+  /** A claim that is always refused, and so only learns the epoch. */
+  public static Claim lookAt(Source source) {
+    return new Claim(source, OptionalLong.of(Edit.UNREAD));
+  }
+
+  public byte[] toRecord() {
+    WireWriter out = source.write(new WireWriter().u8(Records.CLAIM)).bool(since.isPresent());
+    since.ifPresent(out::varint);
+    return out.toBytes();
+  }
+
+  /** Throws {@link MalformedException} unless the bytes are a claim. */
+  public static Claim read(byte[] data, int at, int length) {
+    WireReader in = new WireReader(data, at + 1, length - 1);
+    var claim =
+        new Claim(
+            Source.read(in), in.bool() ? OptionalLong.of(in.varlong()) : OptionalLong.empty());
+    if (in.hasMore()) {
+      throw new MalformedException("a claim goes on past its end");
+    }
+    return claim;
+  }
+}

@@ -1,0 +1,39 @@
+package org.nearwatch.gateway;
+
+import java.util.List;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
+import org.nearwatch.core.plan.Plan;
+import org.nearwatch.feed.Claim;
+import org.nearwatch.feed.FeedWriter;
+import org.nearwatch.feed.Outcome;
+import org.nearwatch.feed.Write;
+import org.nearwatch.feed.WriteProtocol;
+
+/** Takes a {@link Claim} to the log. It costs no matching, so it waits for no share. */
+public final class Claims {
+  private final FeedWriter writer;
+  private final Supplier<Plan> plan;
+
+  Claims(FeedWriter writer, Supplier<Plan> plan) {
+    this.writer = writer;
+    this.plan = plan;
+  }
+
+  /**
+   * Gives the claim's outcome, and the feed's end. Call it on the node's loop.
+   *
+   * @throws Problem if it cannot be sent
+   */
+  public void send(Write claim, ObjLongConsumer<Outcome> done) {
+    if (plan.get().version() == 0) {
+      throw Problem.unavailable("the cluster has no plan yet; nothing was stored");
+    } else if (plan.get().level() < WriteProtocol.FENCE_LEVEL) {
+      String detail = "this cluster fences no writer until `nearwatch finalize` ends its upgrade";
+      throw new Problem(409, detail).marked("unfinalized");
+    } else if (!writer.append(
+        List.of(claim), outcomes -> done.accept(outcomes.getFirst(), writer.position()))) {
+      throw Problem.busy(GatewayNode.LOG_IS_BEHIND);
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package org.nearwatch.gateway.http;
+
+import java.util.function.ObjLongConsumer;
+import org.nearwatch.feed.Claim;
+import org.nearwatch.feed.Outcome;
+import org.nearwatch.feed.Outcome.Status;
+import org.nearwatch.feed.Source;
+import org.nearwatch.feed.Write;
+import org.nearwatch.gateway.Claims;
+import org.nearwatch.gateway.json.Answers;
+import org.nearwatch.gateway.json.Limits;
+import org.nearwatch.gateway.json.SourceJson;
+import org.nearwatch.gateway.json.WriteParser;
+
+/** Claims a source, or tells its epoch. */
+final class SourceCalls {
+  private final Claims claims;
+
+  SourceCalls(Claims claims) {
+    this.claims = claims;
+  }
+
+  void claim(Exchange exchange, String name) {
+    Source source = SourceJson.source(name);
+    ObjLongConsumer<Outcome> answer =
+        (outcome, end) -> {
+          if (!outcome.isInFeed()) {
+            throw outcome.status() == Status.FENCED
+                ? Answers.fenced(end)
+                : Answers.failure(outcome, "the key");
+          }
+          String more = outcome.status() == Status.DUPLICATE ? ",\"duplicate\":true" : "";
+          exchange.answer(200, Exchange.JSON, SourceJson.answer(name, outcome.position(), more));
+        };
+    exchange.readBody(
+        Limits.WRITE_BYTES,
+        WriteParser::tooLong,
+        Body.whole(
+            body -> send(exchange, SourceJson.claim(source, body.array(), body.size()), answer)));
+  }
+
+  void look(Exchange exchange, String name) {
+    send(
+        exchange,
+        new Write(Claim.lookAt(SourceJson.source(name)).toRecord(), null),
+        (outcome, end) -> {
+          if (outcome.status() != Status.FENCED) {
+            throw Answers.failure(outcome, "the key");
+          }
+          String more = ",\"position\":" + end;
+          exchange.answer(200, Exchange.JSON, SourceJson.answer(name, outcome.position(), more));
+        });
+  }
+
+  private void send(Exchange exchange, Write claim, ObjLongConsumer<Outcome> then) {
+    exchange.onNode(
+        () ->
+            claims.send(
+                claim, (outcome, end) -> exchange.onEventLoop(() -> then.accept(outcome, end))));
+  }
+}

@@ -1,0 +1,73 @@
+package org.nearwatch.gateway.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.feed.Claim;
+import org.nearwatch.feed.Fence;
+import org.nearwatch.feed.Source;
+import org.nearwatch.feed.Write;
+import org.nearwatch.gateway.Problem;
+
+/** Sources, fences and claims as callers write them. */
+public final class SourceJson {
+  private static final String NAME_RULE =
+      "1 to 128 of A-Z, a-z, 0-9, '.', '_', ':' and '-', beginning with a letter or digit";
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._:-]{0,127}");
+  private static final Pattern FENCE = Pattern.compile("(" + NAME + ")@([0-9]{1,16})");
+
+  private SourceJson() {}
+
+  public static Source source(String name) {
+    if (!NAME.matcher(name).matches()) {
+      throw Problem.invalid("a source's name", NAME_RULE, Problem.quote(name));
+    }
+    return Source.named(name);
+  }
+
+  /** Reads {@code NAME@POSITION}, the value of a header or a field. */
+  public static Fence fence(String field, String text) {
+    Matcher parts = FENCE.matcher(text);
+    if (!parts.matches()) {
+      throw Problem.invalid(
+          field, "SOURCE@POSITION, where SOURCE is " + NAME_RULE, Problem.quote(text));
+    }
+    return new Fence(Source.named(parts.group(1)), Long.parseLong(parts.group(2)));
+  }
+
+  /** Reads the body of a claim, which may be empty. */
+  public static Write claim(Source source, byte[] body, int length) {
+    var fields = new ClaimFields();
+    if (length > 0) {
+      ObjectReader.read(body, 0, length, List.of("key", "since"), fields);
+    }
+    return new Write(new Claim(source, fields.since).toRecord(), fields.key);
+  }
+
+  /** An answer about a source, with {@code more} members. */
+  public static byte[] answer(String name, long epoch, String more) {
+    JsonOut out = new JsonOut().raw("{\"source\":").string(name);
+    return out.raw(",\"epoch\":").number(epoch).raw(more).raw("}\n").toBytes();
+  }
+
+  private static final class ClaimFields implements ObjectReader.FieldHandler {
+    private byte @Nullable [] key;
+    private OptionalLong since = OptionalLong.empty();
+
+    @Override
+    public void field(String name, ObjectReader value) throws IOException {
+      if (value.isNull()) {
+        return;
+      } else if (name.equals("key")) {
+        key = JsonOut.escape(value.name()).getBytes(UTF_8);
+      } else {
+        since = OptionalLong.of(value.wholeNumber(0, Limits.POSITION));
+      }
+    }
+  }
+}
