@@ -83,7 +83,7 @@ final class WriteSender {
 
   private void send(
       List<Write> writes, boolean isRun, Consumer<List<Outcome>> then, Consumer<Problem> refused) {
-    if (writes.isEmpty()) {
+    if (writes.isEmpty() && seen == LateWrites.UNDATED) {
       then.accept(List.of());
       return;
     }
@@ -120,6 +120,9 @@ final class WriteSender {
     }
     if (late != null) {
       return late;
+    } else if (writes.isEmpty()) {
+      done.accept(List.of());
+      return null;
     }
     return isRun && takenMillis >= GatewayNode.PATIENCE_MILLIS
         ? Problem.busy(OUT_OF_TIME)

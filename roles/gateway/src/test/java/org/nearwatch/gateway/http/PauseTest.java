@@ -73,6 +73,8 @@ class PauseTest {
       client.post("/v1/posts", held.replace("\"op\":\"post\",", ""), SEEN, seen).expect(412);
 
       assertThat(refusal.get("position").asLong()).isEqualTo(end);
+      assertThat(client.post("/v1/batch", "", SEEN, seen).expect(412).json()).isEqualTo(refusal);
+      assertThat(client.post("/v1/batch", "", SEEN, "" + end).expect(200).body()).isEmpty();
       assertThat(client.postAt(0, "car", SEEN, Long.toString(end))).isEqualTo(end + 1);
       assertThat(client.post("/v1/batch", post, SEEN, "soon").expect(400).body()).contains(SEEN);
     }
