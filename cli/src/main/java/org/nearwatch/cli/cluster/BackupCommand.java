@@ -6,8 +6,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -53,7 +55,8 @@ public final class BackupCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    ClusterSpec cluster = ClusterFile.read(clusterFile).toSpec();
+    ClusterFile description = ClusterFile.read(clusterFile);
+    ClusterSpec cluster = description.toSpec();
     List<NodeSpec> logs = cluster.withRole(Role.LOG);
     Keys keys = NodeCommand.keys(keysDir, logs.getFirst());
     try (Stream<Path> present = Files.list(Durably.createDirectories(backup))) {
@@ -79,6 +82,8 @@ public final class BackupCommand implements Callable<Integer> {
         nodes.computeIfAbsent(holder, _ -> new ArrayList<>()).addAll(files);
       }
     }
+    CarriedSettings.of(description)
+        .write(backup.resolve(BackupManifest.FILES).resolve(CarriedSettings.IN_BACKUP));
     long end = copied.extent().end();
     new BackupManifest(BackupManifest.VERSION, end, copied.takenAtMillis(), nodes, tidy(nodes))
         .write(backup, copied.latestMillis());
@@ -88,12 +93,12 @@ public final class BackupCommand implements Callable<Integer> {
     return 0;
   }
 
-  /** Deletes the files that no node needs, and gives the checksums of the others. */
+  /** Deletes the files that no restore needs, and gives the checksums of the others. */
   private SortedMap<String, Long> tidy(SortedMap<String, List<String>> nodes) throws IOException {
     Path folder = backup.resolve(BackupManifest.FILES);
-    SortedMap<String, Long> checksums =
-        BackupManifest.checksums(
-            folder, nodes.values().stream().flatMap(List::stream).distinct().toList());
+    Set<String> needed = new TreeSet<>(Set.of(CarriedSettings.IN_BACKUP));
+    nodes.values().forEach(needed::addAll);
+    SortedMap<String, Long> checksums = BackupManifest.checksums(folder, List.copyOf(needed));
     try (Stream<Path> present = Files.list(folder)) {
       for (Path file : present.toList()) {
         if (!checksums.containsKey(file.getFileName().toString())) {

@@ -43,7 +43,7 @@ record BackupManifest(
   /** The folder, within a backup or a node's folder, that holds the files. */
   static final String FILES = "files";
 
-  private static final String FILE = "backup.json";
+  static final String FILE = "backup.json";
 
   private static final ObjectMapper JSON =
       new ObjectMapper()

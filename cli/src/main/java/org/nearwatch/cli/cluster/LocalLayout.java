@@ -1,5 +1,6 @@
 package org.nearwatch.cli.cluster;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,6 +15,8 @@ import picocli.CommandLine.Option;
 
 /** The options that describe a cluster on loopback. Those left out are as in the last run. */
 final class LocalLayout {
+  /** The file in which a folder keeps its last run's. */
+  static final String DESCRIPTION = "description.json";
 
   /** One acts, and the other stands by. */
   private static final int PLANNERS = 2;
@@ -62,6 +65,37 @@ final class LocalLayout {
         || zones != null
         || !settings.isEmpty()
         || !origins.isEmpty();
+  }
+
+  /** The cluster that goes on from whatever a folder holds. Nothing is written. */
+  ClusterFile describeFor(Path dir) throws IOException {
+    NodeFolders found = NodeFolders.in(dir);
+    Path description = dir.resolve(DESCRIPTION);
+    Path restored = dir.resolve(CarriedSettings.RESTORED);
+    ClusterFile last = Files.exists(description) ? ClusterFile.read(description) : null;
+    if (Files.exists(restored)) {
+      inherit(CarriedSettings.read(restored));
+    } else if (last != null) {
+      // Any other folders are of nodes that have joined by their own options.
+      return describe(last);
+    }
+    if (last == null) {
+      fitTo(found);
+    }
+    ClusterFile file = describe(last);
+    found.requireAllIn(file.toSpec());
+    return file;
+  }
+
+  /** Takes what no option has given. */
+  void inherit(CarriedSettings carried) {
+    carried.settings().forEach(settings::putIfAbsent);
+    origins = origins.isEmpty() ? carried.origins() : origins;
+  }
+
+  /** Whether a node of a cluster on loopback can have this name. */
+  static boolean isName(Role role, String name) {
+    return name.matches(role.label() + "-[1-9]\\d{0,2}");
   }
 
   ClusterFile describe(@Nullable ClusterFile last) {
@@ -143,13 +177,15 @@ final class LocalLayout {
   }
 
   /** Takes the counts that are not given from the nodes' folders, as a restore leaves them. */
-  void fitTo(Path dir) {
-    String[] filled =
-        dir.toFile()
-            .list((_, name) -> Files.isDirectory(dir.resolve(name).resolve(BackupManifest.FILES)));
-    List<String> names = filled == null ? List.of() : List.of(filled);
+  private void fitTo(NodeFolders found) throws IOException {
+    List<String> names = found.names();
     int hasLogs = highest(Role.LOG, names);
-    if (hasLogs == 0) {
+    if (hasLogs == 0 && !names.isEmpty()) {
+      throw new IOException(
+          ("%s has the data of %s, but of no log node called log-1 or the like, so a new and empty"
+                  + " cluster would start. Give their --cluster file and --host, or another --dir")
+              .formatted(found.dir(), String.join(", ", names)));
+    } else if (hasLogs == 0) {
       return;
     }
     logs = Objects.requireNonNullElse(logs, hasLogs > 3 ? 5 : 3);
@@ -164,7 +200,7 @@ final class LocalLayout {
 
   private static int highest(Role role, List<String> names) {
     return names.stream()
-        .filter(name -> name.matches(role.label() + "-\\d{1,3}"))
+        .filter(name -> isName(role, name))
         .mapToInt(name -> Integer.parseInt(name.substring(role.label().length() + 1)))
         .max()
         .orElse(0);

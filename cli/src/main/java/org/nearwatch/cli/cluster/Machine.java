@@ -39,16 +39,13 @@ final class Machine {
   /** Starts a whole cluster on loopback, and returns its gateways' URLs once it serves. */
   static List<String> startLocal(Path dir, LocalLayout layout, @Nullable Path keys)
       throws IOException, InterruptedException {
-    Path description = dir.resolve("description.json");
-    ClusterFile last = Files.exists(description) ? ClusterFile.read(description) : null;
-    if (last == null) {
-      layout.fitTo(dir);
-    }
-    ClusterFile file = layout.describe(last);
+    Path description = dir.resolve(LocalLayout.DESCRIPTION);
+    ClusterFile file = layout.describeFor(dir);
     ClusterSpec cluster = file.toSpec();
     check(cluster.nodes(), keys);
     Durably.createDirectories(dir);
     ClusterFile.writeJson(description, file);
+    Files.deleteIfExists(dir.resolve(CarriedSettings.RESTORED));
     NodeProcesses processes = start(dir, description, cluster, cluster.nodes(), keys);
     System.err.println(
         cluster.withRole(Role.MATCHER).size() == 1
@@ -68,6 +65,10 @@ final class Machine {
     List<NodeSpec> share = cluster.nodes().stream().filter(n -> n.host().equals(host)).toList();
     if (share.isEmpty()) {
       throw new IllegalArgumentException(description + " has no node on the host " + host);
+    }
+    NodeFolders found = NodeFolders.in(dir);
+    if (!found.hasAnyOf(share)) {
+      found.requireAllIn(cluster);
     }
     share.forEach(node -> OwnAddress.HERE.check(node, cluster.nodes()));
     check(share, keys);

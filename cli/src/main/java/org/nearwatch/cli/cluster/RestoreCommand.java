@@ -119,6 +119,9 @@ public final class RestoreCommand implements Callable<Integer> {
     private final FeedBackup.Origin origin;
     private final ClusterSpec cluster;
 
+    /** Null in a backup from before 0.5.0. */
+    private final @Nullable CarriedSettings carried;
+
     /** The plan with which the new cluster starts. */
     private final Plan plan;
 
@@ -130,7 +133,10 @@ public final class RestoreCommand implements Callable<Integer> {
       logState = Files.readAllBytes(files.resolve(FeedBackup.Origin.FILE));
       origin = FeedBackup.Origin.decode(logState);
       FormatLevel.ofThisRelease().require(origin.plan().level(), backup.toString());
-      cluster = newCluster(manifest, origin.plan());
+      carried = carriedSettings();
+      cluster =
+          newCluster(
+              manifest, origin.plan(), Objects.requireNonNullElse(carried, CarriedSettings.NONE));
       boolean hasStore = !cluster.withRole(Role.STORE).isEmpty();
       if (lifetimeSeconds != null && (origin.plan().hasStore() || !hasStore)) {
         throw new IllegalArgumentException(
@@ -151,6 +157,14 @@ public final class RestoreCommand implements Callable<Integer> {
               ? lifetimeSeconds
               : cluster.settings().get(Setting.POST_LIFETIME_SECONDS);
       plan = hasStore ? Rehousing.onto(cluster, origin.plan(), lifetime) : origin.plan();
+    }
+
+    private @Nullable CarriedSettings carriedSettings() throws IOException {
+      if (!manifest.checksums().containsKey(CarriedSettings.IN_BACKUP)) {
+        return null;
+      }
+      manifest.verify(files, List.of(CarriedSettings.IN_BACKUP));
+      return CarriedSettings.read(files.resolve(CarriedSettings.IN_BACKUP));
     }
 
     void restore() throws IOException {
@@ -178,6 +192,10 @@ public final class RestoreCommand implements Callable<Integer> {
       for (NodeSpec node : left) {
         folderOf(node).fill();
       }
+      if (clusterFile == null) {
+        Objects.requireNonNullElse(carried, CarriedSettings.NONE)
+            .write(dir.resolve(CarriedSettings.RESTORED));
+      }
       for (NodeSpec node : left) {
         folderOf(node).finish();
       }
@@ -188,6 +206,19 @@ public final class RestoreCommand implements Callable<Integer> {
               : String.join(", ", nodes.stream().map(NodeSpec::name).toList()),
           manifest.position(),
           dir);
+      tellOfSettings();
+    }
+
+    private void tellOfSettings() throws IOException {
+      if (carried == null) {
+        System.out.println(
+            "this backup is too old to hold its cluster's settings and origins; give any again "
+                + (clusterFile == null ? "with `up --set` and `--origin`" : "in " + clusterFile));
+      } else if (clusterFile != null) {
+        for (String change : carried.changesIn(CarriedSettings.of(ClusterFile.read(clusterFile)))) {
+          System.out.println(clusterFile + " changes the setting " + change);
+        }
+      }
     }
 
     /** Without a store, a group has no other source than its holders' files. */
@@ -274,7 +305,8 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private ClusterSpec newCluster(BackupManifest manifest, Plan old) throws IOException {
+  private ClusterSpec newCluster(BackupManifest manifest, Plan old, CarriedSettings carried)
+      throws IOException {
     boolean counted = stores != null || matchers != null || logs != null;
     if (clusterFile != null && host != null && !counted) {
       ClusterSpec cluster = ClusterFile.read(clusterFile).toSpec();
@@ -289,11 +321,18 @@ public final class RestoreCommand implements Callable<Integer> {
       List<NodeSpec> same = new ArrayList<>();
       for (var node : manifest.nodes().entrySet()) {
         Role role = node.getValue().equals(manifest.logFiles()) ? Role.LOG : Role.MATCHER;
+        if (!LocalLayout.isName(role, node.getKey())) {
+          throw new IllegalArgumentException(
+              ("the backup has a node called %s, which `up` starts only from a cluster file; give"
+                      + " --cluster and --host to both commands")
+                  .formatted(node.getKey()));
+        }
         same.add(new NodeSpec(node.getKey(), role, "", Address.NOWHERE, 0));
       }
       return new ClusterSpec(same, Settings.DEFAULTS);
     }
     var layout = new LocalLayout();
+    layout.inherit(carried);
     layout.logs = Objects.requireNonNullElse(logs, old.withRole(Role.LOG).size() > 3 ? 5 : 3);
     layout.stores = Objects.requireNonNullElse(stores, old.withRole(Role.STORE).size());
     layout.matchers = Objects.requireNonNullElse(matchers, old.withRole(Role.MATCHER).size());

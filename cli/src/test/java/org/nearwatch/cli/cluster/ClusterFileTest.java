@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
@@ -140,7 +143,8 @@ class ClusterFileTest {
     assertThat(fittedTo(restored).withRole(Role.MATCHER)).hasSize(7);
     LocalLayout two = new LocalLayout();
     two.stores = 2;
-    assertThatThrownBy(() -> two.fitTo(restored)).hasMessageContaining("made without a store");
+    assertThatThrownBy(() -> two.describeFor(restored))
+        .hasMessageContaining("made without a store");
 
     Files.createDirectories(restored.resolve("store-3/files"));
     Files.createDirectories(restored.resolve("log-4/files"));
@@ -148,10 +152,42 @@ class ClusterFileTest {
     assertThat(fittedTo(restored).withRole(Role.LOG)).hasSize(5);
   }
 
-  private static ClusterSpec fittedTo(Path dir) {
+  @ParameterizedTest
+  @ValueSource(strings = {"nw-log-0", "store-1", "log-1 nw-matcher-0", "log-1 matcher-3"})
+  void noClusterStartsBesideDataThatItWouldLeaveOut(String folders) throws IOException {
+    List<String> names = List.of(folders.split(" ", -1));
+    for (String name : names) {
+      Files.createDirectories(folder.resolve(name).resolve("files"));
+    }
     LocalLayout layout = new LocalLayout();
-    layout.fitTo(dir);
-    return layout.describe(null).toSpec();
+    layout.matchers = 2;
+
+    assertThatThrownBy(() -> layout.describeFor(folder))
+        .hasMessageContaining("has the data of " + names.getLast());
+  }
+
+  @Test
+  void noClusterIsDescribedForAnUnfinishedRestore() throws IOException {
+    Files.createDirectories(folder.resolve("log-1/restoring"));
+    assertThatThrownBy(() -> fittedTo(folder)).hasMessageContaining("did not finish");
+  }
+
+  @Test
+  void aRestoredFolderKeepsTheSettingsThatNoOptionChanges() throws IOException {
+    var carried =
+        new CarriedSettings(
+            Map.of("erase_seconds", 300L, "copies", 3L), List.of("https://shop.example"));
+    carried.write(folder.resolve(CarriedSettings.RESTORED));
+    LocalLayout layout = new LocalLayout();
+    layout.settings.put("copies", 1L);
+
+    assertThat(carried.changesIn(CarriedSettings.of(layout.describeFor(folder))))
+        .containsExactly("copies from 3 to 1");
+    assertThat(carried.changesIn(CarriedSettings.NONE)).hasSize(3);
+  }
+
+  private static ClusterSpec fittedTo(Path dir) throws IOException {
+    return new LocalLayout().describeFor(dir).toSpec();
   }
 
   private ClusterFile read(String json) throws IOException {

@@ -150,7 +150,9 @@ public final class Planner {
   private boolean shouldTakeOver(Plan plan) {
     Member leader = plan.members().get(plan.planner());
     Member me = plan.members().get(self);
+    // After a restore, a node of another role may have its name.
     return leader == null
+        || leader.node().role() != Role.PLANNER
         || liveness.downMillis(leader.name()) >= TAKE_OVER_MILLIS
         || (leader.draining() && me != null && !me.draining());
   }

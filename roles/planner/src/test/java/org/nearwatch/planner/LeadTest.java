@@ -26,6 +26,15 @@ class LeadTest {
   }
 
   @Test
+  void aPlannerTakesOverFromANameThatARestoreGaveToAnotherRole() {
+    Rig rig = Rig.settled(4);
+    for (String name : List.of("m0", "r0", "log0")) {
+      rig.change(new Step.SetPlanner(name));
+      rig.await(10, "a planner", () -> rig.plan.planner().startsWith("p"));
+    }
+  }
+
+  @Test
   void aRestoredMatcherThatHoldsNothingIsNotWaitedFor() {
     Rig rig = Rig.settled(4);
     rig.change(unplaced("idle"));

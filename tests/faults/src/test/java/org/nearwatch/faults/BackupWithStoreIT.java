@@ -49,6 +49,7 @@ class BackupWithStoreIT {
     try (var cluster =
         restore(backup, "store-restored", DROWSY, "--matchers=1", "--stores=2", "--logs=5")) {
       assertThat(cluster.withRole("log")).hasSize(5);
+      assertThat(cluster.dir.resolve("description.json")).content().contains("group_subscriptions");
       assertGoesOn(cluster, kept, new Phrases("second"));
       for (Ledger.Entry subscribe : lost) {
         assertThat(cluster.answer("GET", "/v1/subscriptions/" + subscribe.id(), "").statusCode())
