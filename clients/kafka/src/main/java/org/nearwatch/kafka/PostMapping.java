@@ -7,12 +7,14 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.regex.Pattern;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.errors.DataException;
 import org.jspecify.annotations.Nullable;
@@ -27,13 +29,28 @@ record PostMapping(List<String> text, List<String> attributes, List<String> data
   private static final List<String> AS_THEY_ARE =
       List.of("lat", "lon", "keywords", "attributes", "expires_at", "data");
 
+  /** Of binary that was read as text. Each bad byte becomes U+FFFD, so such keys collide. */
+  private static final Pattern BINARY = Pattern.compile("[\\x00\\x{FFFD}]");
+
   /** A key is a text or a whole number, or a row with one such field, as a database's key is. */
   static String idOf(@Nullable Object key) {
-    JsonNode id = key instanceof byte[] bytes ? TextNode.valueOf(decoded(bytes)) : tree(key);
-    id = id.isObject() && id.size() == 1 ? id.elements().next() : id;
+    Object only = key;
+    if (key instanceof Struct row && row.schema().fields().size() == 1) {
+      only = row.getWithoutDefault(row.schema().fields().get(0).name());
+    } else if (key instanceof Map<?, ?> row && row.size() == 1) {
+      only = row.values().iterator().next();
+    }
+    if (only instanceof BigDecimal number && number.stripTrailingZeros().scale() <= 0) {
+      return number.toBigInteger().toString();
+    }
+    JsonNode id = key instanceof byte[] bytes ? TextNode.valueOf(decoded(bytes)) : tree(only);
     if (!id.isTextual() && !id.isIntegralNumber()) {
       throw new DataException(
           "the key must be a post's id, as a text or a whole number, got " + id);
+    } else if (BINARY.matcher(id.asText()).find()) {
+      throw new DataException(
+          "the key is not text; set key.converter to the one that reads it, such as"
+              + " org.apache.kafka.connect.converters.LongConverter");
     }
     return id.asText();
   }
@@ -48,10 +65,12 @@ record PostMapping(List<String> text, List<String> attributes, List<String> data
           "the value must be an object with a post's fields, got " + row.getNodeType());
     }
     ObjectNode post = Json.MAPPER.createObjectNode();
-    AS_THEY_ARE.stream().filter(row::hasNonNull).forEach(name -> post.set(name, row.get(name)));
+    AS_THEY_ARE.stream()
+        .filter(row::hasNonNull)
+        .forEach(name -> post.set(name, row.get(name).deepCopy()));
     var lines = new StringJoiner("\n");
     for (String name : text) {
-      if (row.path(name).isContainerNode()) {
+      if (row.path(name).isContainerNode() || row.path(name).isBinary()) {
         throw new DataException(name + " must be a text, got " + row.get(name).getNodeType());
       } else if (row.hasNonNull(name)) {
         post.put("text", lines.add(row.get(name).asText()).toString());
@@ -67,6 +86,9 @@ record PostMapping(List<String> text, List<String> attributes, List<String> data
 
   private static void gather(JsonNode row, List<String> names, ObjectNode post, String field) {
     for (String name : names) {
+      if (name.equals(field)) {
+        continue; // It is the post's own already.
+      }
       if (post.has(field) && !post.get(field).isObject()) {
         throw new DataException(field + " must be an object, so that " + name + " can go into it");
       } else if (row.hasNonNull(name)) {

@@ -12,11 +12,11 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.DataException;
-import org.apache.kafka.connect.errors.RetriableException;
 import org.apache.kafka.connect.sink.SinkRecord;
-import org.nearwatch.client.Nearwatch;
+import org.nearwatch.client.Claim;
 import org.nearwatch.client.NearwatchException;
 import org.nearwatch.client.Receipt;
 
@@ -24,13 +24,10 @@ import org.nearwatch.client.Receipt;
  * Writes the last good record of each id in a batch, so a batch that is repeated changes nothing.
  */
 record RecordBatchWriter(
-    Nearwatch client,
+    Function<SinkRecord, Claim> claimOf,
     PostMapping fields,
     UUID name,
     BiConsumer<SinkRecord, RuntimeException> onBad) {
-  /** The certificate is not trusted, which the client tries again at other gateways. */
-  private static final int UNTRUSTED = 495;
-
   /** The last of these records of one id is under way. */
   private record Sent(String id, Deque<SinkRecord> records, CompletableFuture<Receipt> receipt) {}
 
@@ -79,13 +76,14 @@ record RecordBatchWriter(
             + " "
             + record.originalKafkaOffset();
     String key = UUID.nameUUIDFromBytes(place.getBytes(UTF_8)).toString();
+    Claim claim = claimOf.apply(record);
     try {
       return new Sent(
           id,
           records,
           record.value() == null
-              ? client.withdraw(id, key)
-              : client.put(fields.postOf(record.value()).put("id", id).put("key", key)));
+              ? claim.withdraw(id, key)
+              : claim.put(fields.postOf(record.value()).put("id", id).put("key", key)));
     } catch (DataException e) {
       return new Sent(id, records, CompletableFuture.failedFuture(e));
     }
@@ -101,10 +99,8 @@ record RecordBatchWriter(
       throw new ConnectException(failure);
     } else if (refusal.isBadWrite()) {
       return refusal;
-    } else if (refusal.isPassing() && refusal.status() != UNTRUSTED) {
-      throw new RetriableException(refusal.getMessage(), refusal);
     } else {
-      throw new ConnectException(refusal.getMessage(), refusal);
+      throw refusal;
     }
   }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Importance;
@@ -15,15 +16,46 @@ final class SinkSettings extends AbstractConfig {
   private static final String URLS = "nearwatch.urls";
   private static final String TOKEN = "nearwatch.token";
   private static final String AUTHORITY = "nearwatch.ca";
+  private static final String CHECKS_ISOLATION = "nearwatch.check.isolation";
   private static final String TEXT = "fields.text";
   private static final String ATTRIBUTES = "fields.attributes";
   private static final String DATA = "fields.data";
 
-  /** Connect must poll again long before Kafka gives the partitions to another task. */
-  private static final Duration PATIENCE = Duration.ofSeconds(15);
-
   SinkSettings(Map<String, String> given) {
     super(definition(), given);
+    if (getBoolean(CHECKS_ISOLATION)) {
+      require(
+          "consumer.override.isolation.level",
+          "read_committed",
+          "must be read_committed, or the records of aborted transactions would take effect");
+    }
+    require(
+        "consumer.override.enable.auto.commit",
+        "|false",
+        "must be false, or records would be committed before they are stored");
+    require(
+        "consumer.override.auto.offset.reset",
+        "|earliest|none",
+        "must be earliest or none, or a partition's first records would be skipped");
+    if (valueOf("errors.deadletterqueue.topic.name").isEmpty()
+        && !valueOf("errors.log.enable").equalsIgnoreCase("true")) {
+      require(
+          "errors.tolerance",
+          "|none",
+          "needs errors.deadletterqueue.topic.name or errors.log.enable=true, or a record that a"
+              + " converter cannot read would vanish");
+    }
+  }
+
+  /** For Connect's own settings, some of which would make the live posts differ from the topic. */
+  private void require(String name, String pattern, String rule) {
+    if (!valueOf(name).matches("(?i)(" + pattern + ")")) {
+      throw new ConfigException(name + " " + rule + "; got \"" + valueOf(name) + "\"");
+    }
+  }
+
+  private String valueOf(String name) {
+    return Objects.toString(originals().get(name), "").strip();
   }
 
   static ConfigDef definition() {
@@ -36,6 +68,12 @@ final class SinkSettings extends AbstractConfig {
             null,
             Importance.HIGH,
             "The path of the cluster's ca.crt.")
+        .define(
+            CHECKS_ISOLATION,
+            ConfigDef.Type.BOOLEAN,
+            true,
+            Importance.LOW,
+            "False if the worker itself has consumer.isolation.level=read_committed.")
         .define(
             TEXT,
             ConfigDef.Type.LIST,
@@ -56,9 +94,9 @@ final class SinkSettings extends AbstractConfig {
     return new PostMapping(getList(TEXT), getList(ATTRIBUTES), getList(DATA));
   }
 
-  Nearwatch connect() {
+  Nearwatch connect(Duration patience) {
     Nearwatch.Builder client =
-        Nearwatch.at(getList(URLS).toArray(String[]::new)).patience(PATIENCE);
+        Nearwatch.at(getList(URLS).toArray(String[]::new)).patience(patience);
     if (getPassword(TOKEN) != null) {
       client.token(getPassword(TOKEN).value());
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
@@ -66,8 +67,42 @@ class PostMappingTest {
   }
 
   @Test
+  void aDecimalKeyIsTakenIfItIsWhole() {
+    Schema row = SchemaBuilder.struct().field("id", Decimal.schema(2)).build();
+    assertThat(PostMapping.idOf(new Struct(row).put("id", new BigDecimal("700.00"))))
+        .isEqualTo(PostMapping.idOf(new BigDecimal("7E+2")))
+        .isEqualTo("700");
+    assertThatThrownBy(() -> PostMapping.idOf(new BigDecimal("7.5"))).hasMessageEndingWith("7.5");
+  }
+
+  @Test
+  void aBinaryKeyThatWasReadAsTextIsRefused() {
+    for (long number : new long[] {1, 200, -1}) {
+      String key = new String(ByteBuffer.allocate(8).putLong(number).array(), UTF_8);
+      assertThatThrownBy(() -> PostMapping.idOf(key)).hasMessageContaining("key.converter");
+    }
+  }
+
+  @Test
+  void aFloatKeepsItsDigitsWhereverItStands() {
+    assertThat(fields.postOf(Map.of("title", 0.1f, "price", 49.99f, "url", List.of(9.99f))))
+        .hasToString(
+            "{'text':'0.1','attributes':{'price':49.99},'data':{'url':[9.99]}}".replace('\'', '"'));
+  }
+
+  @Test
+  void aSettingMayNameThePostsOwnDataAndAttributes() {
+    var own = new PostMapping(List.of(), List.of("attributes", "n"), List.of("data", "attributes"));
+    assertThat(own.postOf(Map.of("data", Map.of("a", 1), "attributes", Map.of("b", 2), "n", 3)))
+        .hasToString(
+            "{'attributes':{'b':2,'n':3},'data':{'a':1,'attributes':{'b':2}}}".replace('\'', '"'));
+  }
+
+  @Test
   void aValueThatIsNoPostNamesItsFault() {
     assertThatThrownBy(() -> fields.postOf("{")).hasMessageContaining("not JSON");
+    assertThatThrownBy(() -> fields.postOf(Map.of("title", new byte[1])))
+        .hasMessageStartingWith("title must");
     assertThatThrownBy(() -> fields.postOf("null")).hasMessageContaining("must be an object");
     assertThatThrownBy(() -> fields.postOf(Map.of("title", List.of())))
         .hasMessageStartingWith("title must");

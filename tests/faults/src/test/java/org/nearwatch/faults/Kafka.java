@@ -9,20 +9,25 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.Uuid;
 
-/** A Kafka broker and a Connect worker, as real processes on loopback. */
+/** A Kafka broker and Connect workers, as real processes on loopback. */
 final class Kafka implements AutoCloseable {
   static final String ADDRESS = "127.0.0.1:" + (Cluster.PORT + 490);
+  static final Map<String, Object> BROKER =
+      Map.of("bootstrap.servers", ADDRESS, "max.block.ms", Programs.PATIENCE.toMillis());
 
   private static final String CONTROLLER = "127.0.0.1:" + (Cluster.PORT + 491);
-  private static final String REST = "127.0.0.1:" + (Cluster.PORT + 492);
+  private static final int FIRST_REST_PORT = Cluster.PORT + 492;
 
   private final Path dir;
   private final Path brokerFile;
-  private final Path workerFile;
   private final List<Process> started = new CopyOnWriteArrayList<>();
   private final Thread atExit = new Thread(() -> started.forEach(Kafka::kill));
 
@@ -41,25 +46,13 @@ final class Kafka implements AutoCloseable {
             num.partitions=4
             offsets.topic.num.partitions=1
             offsets.topic.replication.factor=1
+            transaction.state.log.num.partitions=1
+            transaction.state.log.replication.factor=1
+            transaction.state.log.min.isr=1
             group.initial.rebalance.delay.ms=0
             log.cleaner.dedupe.buffer.size=4000000
             """
                 .formatted(ADDRESS, CONTROLLER));
-    workerFile =
-        Files.writeString(
-            dir.resolve("worker.properties"),
-            """
-            bootstrap.servers=%s
-            listeners=http://%s
-            plugin.path=%s
-            plugin.discovery=service_load
-            key.converter=org.apache.kafka.connect.json.JsonConverter
-            value.converter=org.apache.kafka.connect.json.JsonConverter
-            offset.storage.file.filename=offsets
-            offset.flush.interval.ms=1000
-            consumer.session.timeout.ms=10000
-            """
-                .formatted(ADDRESS, REST, Programs.HOME.resolve("lib/kafka-connect")));
     Programs.run(
         java("kafka.tools.StorageTool", "format", "-t", Uuid.randomUuid(), "-c", brokerFile));
     Runtime.getRuntime().addShutdownHook(atExit);
@@ -70,9 +63,49 @@ final class Kafka implements AutoCloseable {
   }
 
   Process startWorker(String connector) throws IOException {
+    Path workerFile =
+        Files.writeString(
+            dir.resolve("worker.properties"),
+            """
+            bootstrap.servers=%s
+            listeners=http://127.0.0.1:%d
+            plugin.path=%s
+            plugin.discovery=service_load
+            key.converter=org.apache.kafka.connect.json.JsonConverter
+            value.converter=org.apache.kafka.connect.json.JsonConverter
+            offset.storage.file.filename=offsets
+            offset.flush.interval.ms=1000
+            consumer.session.timeout.ms=10000
+            """
+                .formatted(
+                    ADDRESS,
+                    FIRST_REST_PORT + started.size(),
+                    Programs.HOME.resolve("lib/kafka-connect")));
     Path file = Files.writeString(dir.resolve("sink.properties"), connector);
     return start(
         "worker", java("org.apache.kafka.connect.cli.ConnectStandalone", workerFile, file));
+  }
+
+  static long committed(Admin admin, String connector) throws IOException, InterruptedException {
+    try {
+      return admin
+          .listConsumerGroupOffsets("connect-" + connector)
+          .partitionsToOffsetAndMetadata()
+          .get()
+          .values()
+          .stream()
+          .mapToLong(OffsetAndMetadata::offset)
+          .sum();
+    } catch (ExecutionException e) {
+      throw new IOException(e);
+    }
+  }
+
+  /** The connector of docs/kafka.md. A later line overrides one of its settings. */
+  static String manualsSink(String url) throws IOException {
+    String page = Files.readString(Programs.HOME.resolve("docs/kafka.md"));
+    return page.split("```properties\n", -1)[1].split("```", -1)[0].replace(
+        "http://127.0.0.1:7700", url);
   }
 
   static void kill(Process process) {

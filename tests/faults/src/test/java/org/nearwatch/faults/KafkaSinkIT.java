@@ -6,16 +6,15 @@ import static org.nearwatch.faults.Programs.await;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -30,8 +29,6 @@ import org.nearwatch.client.Nearwatch;
  */
 class KafkaSinkIT {
   private static final int IDS = 200;
-  private static final Map<String, Object> BROKER =
-      Map.of("bootstrap.servers", Kafka.ADDRESS, "max.block.ms", Programs.PATIENCE.toMillis());
 
   private final Random random = new Random(1);
   private final Map<String, Integer> prices = new TreeMap<>();
@@ -43,25 +40,22 @@ class KafkaSinkIT {
     try (var cluster = Cluster.start("kafka", Cluster.SMALLEST + " --stores 1");
         var kafka = new Kafka(cluster.dir);
         Nearwatch client = Nearwatch.at(cluster.urls.getFirst().toString()).connect();
-        Admin admin = Admin.create(BROKER)) {
-      String page = Files.readString(Programs.HOME.resolve("docs/kafka.md"));
-      String sink =
-          page.split("```properties\n", -1)[1].split("```", -1)[0].replace(
-              "http://127.0.0.1:7700", cluster.urls.getFirst().toString());
+        Admin admin = Admin.create(Kafka.BROKER)) {
+      String sink = Kafka.manualsSink(cluster.urls.getFirst().toString());
       Process broker = kafka.startBroker();
       produce(20_000);
       Process worker = kafka.startWorker(sink);
-      await("a first offset", () -> committed(admin, "listings") > 0);
+      await("a first offset", () -> Kafka.committed(admin, "listings") > 0);
       Kafka.kill(worker);
 
-      long beforeRestart = committed(admin, "listings");
+      long beforeRestart = Kafka.committed(admin, "listings");
       produce(20_000);
       worker = kafka.startWorker(sink);
-      await("the new worker", () -> committed(admin, "listings") > beforeRestart);
+      await("the new worker", () -> Kafka.committed(admin, "listings") > beforeRestart);
       Kafka.kill(broker);
       kafka.startBroker();
       produce(1000);
-      await("all offsets", () -> committed(admin, "listings") == produced);
+      await("all offsets", () -> Kafka.committed(admin, "listings") == produced);
       assertThat(live(client)).isEqualTo(prices);
 
       int acknowledged = produced;
@@ -70,22 +64,42 @@ class KafkaSinkIT {
       long retries = retries(cluster);
       produce(1000);
       await("the worker to try again", () -> retries(cluster) > retries);
-      assertThat(committed(admin, "listings")).isEqualTo(acknowledged);
+      assertThat(Kafka.committed(admin, "listings")).isEqualTo(acknowledged);
       gateway.start();
-      await("all offsets", () -> committed(admin, "listings") == produced);
+      await("all offsets", () -> Kafka.committed(admin, "listings") == produced);
       assertThat(live(client)).isEqualTo(prices);
       awaitDeadLetters();
 
       Kafka.kill(worker);
       kafka.startWorker(sink + "name=replay\n");
-      await("the replay", () -> committed(admin, "replay") == produced);
+      await("the replay", () -> Kafka.committed(admin, "replay") == produced);
       assertThat(live(client)).isEqualTo(prices);
+
+      listInTransactions();
+      await("the committed listing", () -> client.livePost("committed").isPresent());
+      assertThat(client.livePost("aborted")).isEmpty();
+    }
+  }
+
+  private static void listInTransactions() throws Exception {
+    Map<String, Object> settings = new HashMap<>(Kafka.BROKER);
+    settings.put("transactional.id", "shop");
+    String bike = "{\"lat\":52,\"lon\":13,\"title\":\"Bike\"}";
+    try (var producer =
+        new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>("listings", 0, "aborted", bike)).get();
+      producer.abortTransaction();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>("listings", 0, "committed", bike)).get();
+      producer.commitTransaction();
     }
   }
 
   private void produce(int count) {
     try (var producer =
-        new KafkaProducer<>(BROKER, new StringSerializer(), new StringSerializer())) {
+        new KafkaProducer<>(Kafka.BROKER, new StringSerializer(), new StringSerializer())) {
       for (int i = 0; i < count; i++) {
         String id = "ad" + random.nextInt(IDS);
         int kind = random.nextInt(100);
@@ -115,7 +129,7 @@ class KafkaSinkIT {
   private void awaitDeadLetters() throws Exception {
     Set<String> letters = new HashSet<>();
     try (var consumer =
-        new KafkaConsumer<>(BROKER, new StringDeserializer(), new StringDeserializer())) {
+        new KafkaConsumer<>(Kafka.BROKER, new StringDeserializer(), new StringDeserializer())) {
       consumer.assign(List.of(new TopicPartition("listings-refused", 0)));
       consumer.seekToBeginning(consumer.assignment());
       await(
@@ -132,22 +146,6 @@ class KafkaSinkIT {
     return Files.readAllLines(cluster.dir.resolve("worker.log")).stream()
         .filter(line -> line.contains("RetriableException from SinkTask"))
         .count();
-  }
-
-  private static long committed(Admin admin, String connector)
-      throws IOException, InterruptedException {
-    try {
-      return admin
-          .listConsumerGroupOffsets("connect-" + connector)
-          .partitionsToOffsetAndMetadata()
-          .get()
-          .values()
-          .stream()
-          .mapToLong(OffsetAndMetadata::offset)
-          .sum();
-    } catch (ExecutionException e) {
-      throw new IOException(e);
-    }
   }
 
   private static Map<String, Integer> live(Nearwatch client) throws InterruptedException {

@@ -1,0 +1,49 @@
+package org.nearwatch.kafka;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.sink.SinkRecord;
+
+/**
+ * Makes up for two slips of Connect's {@code WorkerSinkTask}, when a partition is revoked while a
+ * poll waits to be tried again. It keeps the records whose topic a transformation has renamed. And
+ * it keeps the poll's end offsets, which it commits after the next success, even an empty one.
+ */
+final class FailedPoll {
+  private List<SinkRecord> unwritten = List.of();
+  private final Set<SinkRecord> revoked = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final Set<TopicPartition> overstated = new HashSet<>();
+
+  /** Those of the records that are still the task's to write. */
+  List<SinkRecord> begin(Collection<SinkRecord> records) {
+    List<SinkRecord> kept = records.stream().filter(revoked::contains).toList();
+    revoked.clear();
+    revoked.addAll(kept);
+    unwritten = records.stream().filter(record -> !revoked.contains(record)).toList();
+    return unwritten;
+  }
+
+  void written() {
+    unwritten.forEach(record -> overstated.remove(Membership.partitionOf(record)));
+    unwritten = List.of();
+  }
+
+  void revoke(Collection<TopicPartition> partitions) {
+    for (SinkRecord record : unwritten) {
+      if (partitions.contains(Membership.partitionOf(record))) {
+        revoked.add(record);
+        overstated.add(Membership.partitionOf(record));
+      }
+    }
+  }
+
+  /** Whether Connect's offset of a partition may lie past records that were never written. */
+  boolean overstates(TopicPartition partition) {
+    return overstated.contains(partition);
+  }
+}

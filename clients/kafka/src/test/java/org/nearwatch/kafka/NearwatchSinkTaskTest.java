@@ -1,0 +1,238 @@
+package org.nearwatch.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.clients.consumer.CommitFailedException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.WakeupException;
+import org.apache.kafka.connect.errors.RetriableException;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.nearwatch.client.Json;
+
+/** A task against a stand-in gateway, which refuses a post whose text is a status. */
+class NearwatchSinkTaskTest {
+  private static final TopicPartition ADS = new TopicPartition("ads", 0);
+
+  private final StandInWorker worker = new StandInWorker(ADS);
+  private final NearwatchSinkTask task = new NearwatchSinkTask(Duration.ZERO);
+  private final Map<String, String> settings = new HashMap<>();
+  private final List<JsonNode> sent = new CopyOnWriteArrayList<>();
+  private final AtomicInteger epoch = new AtomicInteger();
+  private volatile int status = 200;
+  private volatile boolean isFinalized = true;
+  private volatile Runnable duringClaim = () -> {};
+  private HttpServer server;
+
+  @BeforeEach
+  void start() throws IOException {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext("/v1/batch", this::answerBatch);
+    server.createContext("/v1/sources/", this::answerClaim);
+    server.start();
+    settings.put("nearwatch.urls", "http://localhost:" + server.getAddress().getPort());
+    settings.put("consumer.override.isolation.level", "read_committed");
+    task.initialize(worker);
+    task.start(settings);
+    task.open(Set.of(ADS));
+  }
+
+  @AfterEach
+  void stop() {
+    task.stop();
+    server.stop(0);
+  }
+
+  @Test
+  void theLastGoodRecordOfAnIdIsWrittenUnderTheSameKeyEachTime() {
+    mustBeRepeated(records("old", "503", "400"));
+    mustBeRepeated(records("old", "503", "400"));
+
+    assertThat(sent("text")).containsExactly("400", "503", "400", "503");
+    assertThat(sent("key").get(1)).isEqualTo(sent("key").get(3)).isNotEqualTo(sent("key").get(0));
+    assertThat(worker.badOffsets).containsExactly(12L, 12L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "200, 503, RetriableException",
+    "200, 409, ConnectException",
+    "200, 403, ConnectException",
+    "400, good, ConnectException",
+    "413, good, ConnectException",
+    "502, good, RetriableException",
+  })
+  void noRecordIsSkippedForAFaultThatIsNotItsOwn(int ofTheBatch, String text, String thrown) {
+    status = ofTheBatch;
+    assertThatThrownBy(() -> task.put(records(text)))
+        .extracting(e -> e.getClass().getSimpleName())
+        .isEqualTo(thrown);
+    assertThat(worker.badOffsets).isEmpty();
+    assertThat(worker.committed).containsOnly(10L);
+  }
+
+  @Test
+  void aTaskClaimsAgainAfterARebalanceOrATryInDoubt() {
+    task.put(records("good"));
+    task.put(records("good"));
+    rebalance();
+    mustBeRepeated(records("503"));
+    task.put(records("good"));
+    assertThat(epochsSent()).containsExactly("1", "1", "2", "3");
+  }
+
+  @Test
+  void anOwnerThatIsFencedClaimsAgainAndSkipsNothing() {
+    task.put(records("good"));
+    epoch.incrementAndGet();
+    mustBeRepeated(records("good"));
+    task.put(records("good"));
+    assertThat(epochsSent()).containsExactly("1", "1", "3");
+    assertThat(worker.badOffsets).isEmpty();
+  }
+
+  @Test
+  void aTaskThatIsReplacedWhileItClaimsNeitherWritesNorClaimsAgain() {
+    duringClaim = () -> worker.commitFailure = new CommitFailedException();
+    mustBeRepeated(records("good"));
+    mustBeRepeated(records("good"));
+    assertThat(sent).isEmpty();
+    assertThat(epoch).hasValue(1);
+  }
+
+  @Test
+  void aPauseThatFallsInAClaimStillReachesConnect() {
+    worker.commitFailure = new WakeupException();
+    mustBeRepeated(records("good"));
+    assertThatThrownBy(() -> worker.consumer.poll(Duration.ZERO))
+        .isInstanceOf(WakeupException.class);
+  }
+
+  @Test
+  void itWritesUnfencedUntilTheUpgradeIsFinalized() {
+    isFinalized = false;
+    task.put(records("good"));
+    isFinalized = true;
+    task.put(records("good"));
+    assertThat(epochsSent()).containsExactly("", "1");
+  }
+
+  @Test
+  void aFailedPollOfARevokedPartitionIsNeitherWrittenNorCommitted() {
+    var pastThePoll = Map.of(ADS, new OffsetAndMetadata(11));
+    List<SinkRecord> failed = records("503");
+    mustBeRepeated(failed);
+    rebalance();
+    task.put(failed);
+    assertThat(sent).hasSize(1);
+    assertThat(task.preCommit(pastThePoll)).isEmpty();
+
+    task.put(records("good"));
+    assertThat(task.preCommit(pastThePoll)).isEqualTo(pastThePoll);
+  }
+
+  @Test
+  void aPriceThatIsNoNumberIsADeadLetter() {
+    Object row = Map.of("text", "good", "attributes", Map.of("price", Float.NaN));
+    task.put(List.of(new SinkRecord("ads", 0, null, "a", null, row, 10)));
+    assertThat(sent).isEmpty();
+    assertThat(worker.badOffsets).containsExactly(10L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "consumer.override.isolation.level,",
+    "consumer.override.isolation.level, read_uncommitted",
+    "consumer.override.enable.auto.commit, TRUE",
+    "consumer.override.auto.offset.reset, latest",
+    "errors.tolerance, all",
+  })
+  void aSettingThatWouldLoseOrInventRecordsIsRefused(String name, String value) {
+    settings.compute(name, (key, old) -> value);
+    assertThatThrownBy(() -> new NearwatchSinkTask().start(settings)).hasMessageStartingWith(name);
+  }
+
+  private void rebalance() {
+    task.close(Set.of(ADS));
+    task.open(Set.of(ADS));
+  }
+
+  private void mustBeRepeated(List<SinkRecord> records) {
+    assertThatThrownBy(() -> task.put(records)).isInstanceOf(RetriableException.class);
+  }
+
+  private List<String> sent(String field) {
+    return sent.stream().map(line -> line.path(field).asText()).toList();
+  }
+
+  private List<String> epochsSent() {
+    return sent("fence").stream().map(fence -> fence.replaceFirst(".*@", "")).toList();
+  }
+
+  /** Of one id, from the offset 10. */
+  private static List<SinkRecord> records(String... texts) {
+    List<SinkRecord> records = new ArrayList<>();
+    for (String text : texts) {
+      records.add(
+          new SinkRecord("ads", 0, null, "a", null, Map.of("text", text), 10L + records.size()));
+    }
+    return records;
+  }
+
+  private void answerClaim(HttpExchange exchange) throws IOException {
+    if (!isFinalized) {
+      answer(exchange, 409, problem(409, ",'unfinalized':true"));
+    } else if (exchange.getRequestMethod().equals("GET")) {
+      answer(exchange, 200, "{'position':1}");
+    } else {
+      duringClaim.run();
+      answer(exchange, 200, "{'epoch':" + epoch.incrementAndGet() + "}");
+    }
+  }
+
+  private void answerBatch(HttpExchange exchange) throws IOException {
+    var lines = new StringBuilder();
+    for (String line :
+        new String(exchange.getRequestBody().readAllBytes(), UTF_8).lines().toList()) {
+      JsonNode write = Json.MAPPER.readTree(line);
+      sent.add(write);
+      boolean isFenced = isFinalized && !write.path("fence").asText().endsWith("@" + epoch);
+      int refusal = isFenced ? 409 : write.path("text").asInt();
+      String error = "{'error':" + problem(refusal, ",'fenced':" + isFenced) + "}\n";
+      lines.append(refusal == 0 ? "{'position':1}\n" : error);
+    }
+    answer(exchange, status, status == 200 ? lines.toString() : problem(status, ""));
+  }
+
+  private static String problem(int status, String more) {
+    return "{'status':" + status + ",'detail':'no'" + more + "}";
+  }
+
+  private static void answer(HttpExchange exchange, int status, String body) throws IOException {
+    try (exchange) {
+      exchange.sendResponseHeaders(status, 0);
+      exchange.getResponseBody().write(body.replace('\'', '"').getBytes(UTF_8));
+    }
+  }
+}

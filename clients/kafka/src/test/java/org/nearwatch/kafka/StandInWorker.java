@@ -1,0 +1,79 @@
+package org.nearwatch.kafka;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.MockConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.metrics.PluginMetrics;
+import org.apache.kafka.connect.sink.ErrantRecordReporter;
+import org.apache.kafka.connect.sink.SinkTaskContext;
+
+/** What a task sees of a worker that has given it one partition. */
+final class StandInWorker implements SinkTaskContext {
+  final List<Long> badOffsets = new ArrayList<>();
+  final List<Long> committed = new ArrayList<>();
+  volatile KafkaException commitFailure;
+
+  final MockConsumer<byte[], byte[]> consumer =
+      new MockConsumer<>("earliest") {
+        @Override
+        public void commitSync(Map<TopicPartition, OffsetAndMetadata> offsets, Duration wait) {
+          if (commitFailure != null) {
+            throw commitFailure;
+          }
+          offsets.values().forEach(each -> committed.add(each.offset()));
+        }
+      };
+
+  StandInWorker(TopicPartition partition) {
+    consumer.assign(Set.of(partition));
+    consumer.seek(partition, 10);
+  }
+
+  @Override
+  public ErrantRecordReporter errantRecordReporter() {
+    return (record, cause) -> {
+      badOffsets.add(record.kafkaOffset());
+      return CompletableFuture.completedFuture(null);
+    };
+  }
+
+  @Override
+  public Set<TopicPartition> assignment() {
+    return consumer.assignment();
+  }
+
+  @Override
+  public Map<String, String> configs() {
+    return Map.of();
+  }
+
+  @Override
+  public PluginMetrics pluginMetrics() {
+    return null;
+  }
+
+  @Override
+  public void offset(Map<TopicPartition, Long> offsets) {}
+
+  @Override
+  public void offset(TopicPartition partition, long offset) {}
+
+  @Override
+  public void timeout(long millis) {}
+
+  @Override
+  public void pause(TopicPartition... partitions) {}
+
+  @Override
+  public void resume(TopicPartition... partitions) {}
+
+  @Override
+  public void requestCommit() {}
+}
