@@ -23,6 +23,6 @@ Connect puts that off while another commit is under way, so the last poll of a b
 
 The first draft sent a record to the dead letters on any 400 or 413. A proxy that refuses whole batches would then have skipped the whole topic. The client now says whether a refusal was of the one write.
 
-## Not solved
+## Replaced workers
 
-A frozen worker can write its last poll after its successor. Closing that needs a version on each post that the store compares, and keeps after a withdrawal.
+Keys do not stop a frozen worker from writing its last poll after its successor. The guess was that this needs a version on each post. It needed [a claim for each partition](kafka-fencing.md).
