@@ -17,8 +17,8 @@ import org.nearwatch.core.wire.WireWriter;
  *   large number      tag  nearest double:8  what that is short by:8  json
  * </pre>
  *
- * <p>Numbers are compared as doubles, so 1 is 1.0. From 2^53 on doubles skip whole numbers, and the
- * remainder keeps 64-bit ids apart. Booleans and strings are compared by their bytes.
+ * <p>Numbers are compared as doubles, so 1 is 1.0. From 2^53 on doubles skip whole numbers, and up
+ * to 2^64 the remainder keeps 64-bit ids apart. Booleans and strings are compared by their bytes.
  *
  * @param json as it is shown, with a string's quotes. Equal strings must be escaped alike
  */
@@ -130,7 +130,10 @@ public record Value(String json) {
 
   static int compareNumbers(byte[] one, int at, byte[] other, int otherAt) {
     double difference = part(one, at, 0) - part(other, otherAt, 0);
-    if (difference == 0 && one[at] == LARGE_NUMBER && other[otherAt] == LARGE_NUMBER) {
+    if (difference == 0
+        && one[at] == LARGE_NUMBER
+        && other[otherAt] == LARGE_NUMBER
+        && Math.abs(part(one, at, 0)) <= 0x1p64) {
       difference = part(one, at, 1) - part(other, otherAt, 1);
     }
     return (int) Math.signum(difference);

@@ -50,6 +50,14 @@ class FactsTest {
       new Widen(3, List.of(new Widen.Entry(50, 1, 2, Double.POSITIVE_INFINITY, new int[] {9})));
 
   @Test
+  void pastSixtyFourBitsTwoSpellingsOfOneDoubleAreEqual() {
+    assertThat(new Value("1e23").isAbove(new Value("9.999999999999999E22"))).isFalse();
+    assertThat(new Value("-9.999999999999999E22").isAbove(new Value("-1e23"))).isFalse();
+    assertThat(new Value("18446744073709551615").isAbove(new Value("18446744073709551614")))
+        .isTrue();
+  }
+
+  @Test
   void aPostKeepsItsFactsItsWordsAndItsId() {
     Records.check(Records.POST, POST, 0, POST.length);
     assertThat(PostFacts.of(POST, 0)).isEqualTo(FACTS);
