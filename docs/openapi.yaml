@@ -774,8 +774,8 @@ components:
     Value: { type: [number, boolean, string], description: A string has at most 128 bytes. }
     Attributes: { type: object, maxProperties: 32, additionalProperties: { $ref: "#/components/schemas/Value" } }
     Range:
+      description: An end that is left out is open, so one with neither takes any number.
       type: object
-      minProperties: 1
       additionalProperties: false
       properties: { min: { type: [number, "null"] }, max: { type: [number, "null"] } }
     Where:
@@ -937,7 +937,7 @@ components:
         title: { type: string }
         status: { type: integer }
         detail: { type: string }
-        position: { $ref: "#/components/schemas/Position", description: "With 412 or fenced: the feed's end." }
+        position: { $ref: "#/components/schemas/Position", description: "With 412, 428 or fenced: the feed's end." }
         fenced: { type: boolean, description: "With 409: the source may have been claimed after the position given." }
         unfinalized: { type: boolean, description: "With 409: the cluster takes no claims until its upgrade is finalized." }
         singly: { type: boolean, description: "In a line of a batch: the cause of this 429 or 503 does not hold up other writes." }

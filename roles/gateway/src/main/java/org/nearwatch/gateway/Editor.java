@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
@@ -95,12 +96,17 @@ final class Editor {
     return racesLost;
   }
 
-  /** Sends writes in their order, and gives an outcome for each. */
-  void send(List<Write> writes, long beganMillis, FairShare.Log log, Consumer<List<Outcome>> done) {
+  /** Sends writes in their order while anybody awaits them, and gives an outcome for each. */
+  void send(
+      List<Write> writes,
+      long beganMillis,
+      BooleanSupplier isAwaited,
+      FairShare.Log log,
+      Consumer<List<Outcome>> done) {
     if (writes.stream().allMatch(write -> write.draft() == null)) {
       log.append(writes, done);
     } else {
-      new Job(writes, beganMillis, log, done).startRun();
+      new Job(writes, beganMillis, isAwaited, log, done).startRun();
     }
   }
 
@@ -130,6 +136,7 @@ final class Editor {
   private final class Job {
     private final List<Write> writes;
     private final long beganMillis;
+    private final BooleanSupplier isAwaited;
     private final FairShare.Log log;
     private final Consumer<List<Outcome>> done;
     private final List<Outcome> outcomes = new ArrayList<>();
@@ -142,9 +149,15 @@ final class Editor {
 
     private @Nullable String obstacle;
 
-    Job(List<Write> writes, long beganMillis, FairShare.Log log, Consumer<List<Outcome>> done) {
+    Job(
+        List<Write> writes,
+        long beganMillis,
+        BooleanSupplier isAwaited,
+        FairShare.Log log,
+        Consumer<List<Outcome>> done) {
       this.writes = writes;
       this.beganMillis = beganMillis;
+      this.isAwaited = isAwaited;
       this.log = log;
       this.done = done;
     }
@@ -274,6 +287,7 @@ final class Editor {
       } else if (!lostRace && obstacle != null) {
         end(new Outcome(Status.NO_STORE, 0, null, obstacle));
       } else if (outcomes.size() < writes.size()
+          && isAwaited.getAsBoolean()
           && loop.nowMillis() - beganMillis < GatewayNode.PATIENCE_MILLIS) {
         startRun();
       } else {

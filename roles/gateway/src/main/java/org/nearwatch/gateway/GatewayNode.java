@@ -281,7 +281,7 @@ public final class GatewayNode implements Node {
         expiries.dated(writes, plans.plan()),
         beganMillis,
         isAwaited,
-        (piece, answered) -> editor.send(piece, beganMillis, log, answered),
+        (piece, answered) -> editor.send(piece, beganMillis, isAwaited, log, answered),
         admits ? room.charge(price, writer::position, done) : done);
     return null;
   }

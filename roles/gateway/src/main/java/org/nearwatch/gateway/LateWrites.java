@@ -27,12 +27,24 @@ public final class LateWrites {
 
   /** Why writes are refused whose sender has not dated them, or null. */
   public @Nullable Problem refusalOfUndated(List<Write> writes) {
-    return requiresDates && writes.stream().anyMatch(LateWrites::canBeDoubled)
-        ? new Problem(
-            428,
-            "Nearwatch-Seen must come with this write, since the cluster has require_seen; nothing"
-                + " was stored. Give the last position that you were told, or 0")
+    if (requiresDates && writes.stream().anyMatch(LateWrites::canBeDoubled)) {
+      return undated("this write, since the cluster has require_seen");
+    }
+    return writes.stream().anyMatch(write -> write.isKeyed() && write.draft() != null)
+        ? undated("a put or withdrawal that has a key, or a late try could undo a newer write")
         : null;
+  }
+
+  private Problem undated(String write) {
+    long end = writer.feedEnd().position();
+    String detail =
+        "Nearwatch-Seen must come with "
+            + write
+            + "; nothing was stored. Send the header `Nearwatch-Seen: "
+            + end
+            + "` with every try of this request, and with later requests the last position that you"
+            + " were told";
+    return new Problem(428, detail, end);
   }
 
   private static boolean canBeDoubled(Write write) {
@@ -57,8 +69,9 @@ public final class LateWrites {
       return Problem.unavailable(GatewayNode.NO_LEADER + "; nothing was stored");
     }
     String detail =
-        "the feed is far past Nearwatch-Seen, so this try may have been held up; nothing was"
-            + " stored. If it is still wanted, send it again with the position given here";
+        "the feed is far past Nearwatch-Seen, so this try may have been held up, and stored"
+            + " nothing. If no earlier try can have been stored either, send it again with the"
+            + " position given here";
     return end.isLongAfter(seen) ? new Problem(412, detail, end.position()) : null;
   }
 }

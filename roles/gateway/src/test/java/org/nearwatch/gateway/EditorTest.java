@@ -140,6 +140,15 @@ class EditorTest {
   }
 
   @Test
+  void aBatchThatNobodyAwaitsEndsAfterItsRun() {
+    var gateway = new Gateway(1);
+    gateway.isAwaited = false;
+
+    assertThat(gateway.run(put("a", "one"), put("a", "two")))
+        .containsExactly("{'id':'a','position':2}", "503");
+  }
+
+  @Test
   void aBatchThatCannotFinishInTimeStoresJustWhatItConfirms() {
     String[] lines =
         IntStream.range(0, 1000).mapToObj(i -> put("a", "v" + i)).toArray(String[]::new);
@@ -235,6 +244,7 @@ class EditorTest {
     final FeedWriter writer;
     final Editor editor;
     int lookups;
+    boolean isAwaited = true;
 
     /** Of the edits that the log has yet to answer. */
     long sentBytes;
@@ -289,6 +299,7 @@ class EditorTest {
       editor.send(
           lines.stream().map(Line.Good::write).toList(),
           env.loop().nowMillis(),
+          () -> isAwaited,
           this::append,
           outcomes ->
               IntStream.range(0, json.length)

@@ -8,7 +8,9 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpUtil;
 import java.util.ArrayDeque;
@@ -53,6 +55,9 @@ public final class RequestPool {
     default Executor bodyMaker() {
       return Runnable::run;
     }
+
+    /** Adds headers of its own. It is called on the loop. */
+    default void addHeaders(HttpHeaders headers) {}
 
     /** Takes the answer. */
     void onAnswer(int status, byte[] body);
@@ -158,8 +163,15 @@ public final class RequestPool {
     }
 
     private void write(Channel target, Call next) {
+      HttpHeaders own = new DefaultHttpHeaders();
+      next.addHeaders(own);
       next.bodyMaker()
-          .execute(() -> target.writeAndFlush(gateways.request(gateway, next.path(), next.body())));
+          .execute(
+              () -> {
+                var request = gateways.request(gateway, next.path(), next.body());
+                request.headers().add(own);
+                target.writeAndFlush(request);
+              });
     }
 
     @Override

@@ -3,6 +3,7 @@ package org.nearwatch.bench.load;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -76,6 +77,9 @@ final class BatchSender {
   private long unsubscribes;
   private long floodBatches;
   private int floodEndMillis;
+
+  /** The feed's end, by the last refusal of a date. */
+  private long toldEnd;
 
   BatchSender(
       Context context,
@@ -220,6 +224,11 @@ final class BatchSender {
     }
 
     @Override
+    public void addHeaders(HttpHeaders headers) {
+      headers.set("Nearwatch-Seen", Math.max(toldEnd, seen.highestPosition()));
+    }
+
+    @Override
     public Executor bodyMaker() {
       return mayBeLong(order.op()) || isOfFlood() ? ForkJoinPool.commonPool() : Runnable::run;
     }
@@ -235,7 +244,12 @@ final class BatchSender {
               return;
             }
             try {
-              if (status != 200) {
+              if (status == 412) {
+                // If that stores a write twice, the audit of the feed shows it.
+                toldEnd = AnswerParser.JSON.readTree(body).path("position").asLong();
+                retry(numbers, "412");
+                return;
+              } else if (status != 200) {
                 throw new IOException(
                     "a batch got %d: %s"
                         .formatted(status, AnswerParser.text(body, 0, body.length)));

@@ -67,6 +67,14 @@ enum Endpoint {
     suffix = brace < 0 ? null : template.substring(template.indexOf('}') + 1);
   }
 
+  /** A body of a {@code GET} is only ignored, since that can neither lose nor store anything. */
+  boolean refusesBody() {
+    return switch (this) {
+      case POST, PUT_POST, SUBSCRIBE, BATCH, CLAIM, WATCH -> false;
+      default -> !method.equals("GET");
+    };
+  }
+
   /** Whether a client may come back with a position from its answer. */
   boolean givesPositions() {
     return switch (this) {

@@ -79,6 +79,7 @@ final class Exchange {
   private @Nullable Pass pass;
   private volatile @Nullable TokenMask mask;
   private boolean answered;
+  private boolean isWriting;
 
   Exchange(Connection connection, Shared shared, HttpRequest request, long earliestNanos) {
     this.earliestNanos = earliestNanos;
@@ -401,10 +402,20 @@ final class Exchange {
         EmptyHttpHeaders.INSTANCE);
   }
 
+  /** While the node has a request's writes, they count against the room even if its client left. */
+  void setWriting(boolean writing) {
+    isWriting = writing;
+    if (answered) {
+      finish();
+    }
+  }
+
   /** Lets go of what the request holds, and tells whether it was still unanswered. */
   boolean finish() {
-    shared.requestBytes().give(chargedBytes);
-    hold(-chargedBytes);
+    if (!isWriting) {
+      shared.requestBytes().give(chargedBytes);
+      hold(-chargedBytes);
+    }
     body = null;
     boolean first = !answered;
     answered = true;

@@ -116,7 +116,7 @@ final class RequestDispatcher {
           ACCESS_CONTROL_EXPOSE_HEADERS,
           String.join(
               ", ",
-              "Location, Retry-After",
+              "Location, Retry-After, Nearwatch-After, Nearwatch-Time",
               WatchPieces.WHOLE_HEADER,
               Exchange.RUN,
               Exchange.AFRESH));
@@ -157,6 +157,15 @@ final class RequestDispatcher {
     exchange.comesFrom(caller);
     exchange.require(endpoint.rights);
     query.requireOnly(endpoint.parameters);
+    if (endpoint.refusesBody()) {
+      NoBody.require(exchange, endpoint, () -> serve(exchange, endpoint, caller, variable, query));
+    } else {
+      serve(exchange, endpoint, caller, variable, query);
+    }
+  }
+
+  private void serve(
+      Exchange exchange, Endpoint endpoint, Caller caller, String variable, Query query) {
     switch (endpoint) {
       case POST -> writes.single(exchange, Op.POST);
       case PUT_POST -> writes.put(exchange, variable);

@@ -91,14 +91,23 @@ final class WriteSender {
     Consumer<List<Outcome>> done =
         outcomes -> {
           shared.metrics().acknowledged(outcomes, receivedNanos);
-          exchange.onEventLoop(() -> then.accept(outcomes));
+          comeBack(() -> then.accept(outcomes));
         };
+    exchange.setWriting(true);
     exchange.onNode(
         () -> {
           Problem problem = write(writes, isRun, done);
           if (problem != null) {
-            exchange.onEventLoop(() -> refused.accept(problem));
+            comeBack(() -> refused.accept(problem));
           }
+        });
+  }
+
+  private void comeBack(Runnable then) {
+    exchange.onEventLoop(
+        () -> {
+          exchange.setWriting(false);
+          then.run();
         });
   }
 

@@ -115,7 +115,7 @@ public final class FairShare {
    * Sends writes in their order, and gives an outcome for each. Removals that come alone never
    * wait, since they take work away.
    *
-   * @param isAwaited says false once the server no longer counts the request against its room
+   * @param isAwaited says false once nobody waits for the outcomes
    */
   public void send(
       Payer payer,

@@ -52,6 +52,7 @@ class OpenApiTest {
           false | PUT       | "text":"a","id":"a","k":1
           true  | SUBSCRIBE | "keywords":["a"],"k":1,"key":null,"where":null,"all":null,"owner":null
           true  | SUBSCRIBE | "keywords":["a"],"k":1,"where":{"a":{"min":null,"max":2},"b":[1,"c"]}
+          true  | SUBSCRIBE | "keywords":["a"],"k":1,"where":{"a":{}}
           false | SUBSCRIBE | "keywords":["a"],"k":1,"where":{"a":{"under":2}}
           false | SUBSCRIBE | "keywords":["a"],"k":1,"text":"a"
           false | WITHDRAW  | "id":"a"

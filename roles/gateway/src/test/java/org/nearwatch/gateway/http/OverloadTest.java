@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,27 @@ class OverloadTest {
       assertThat(client.post("/v1/posts", POST).expect(429).header("retry-after")).isEqualTo("1");
     }
     await("room", () -> client.post("/v1/posts", POST).status() == 201);
+  }
+
+  @Test
+  void aWriteThatWaitsForTheLogKeepsItsRoomThoughItsSenderLeft() throws Exception {
+    start(new Capacity(100, 100_000, 1 << 20));
+    String batch = POST.replace("{", "{\"op\":\"post\",") + "\n".repeat(60_000);
+    String head =
+        "POST /v1/batch HTTP/1.1\r\nHost: localhost\r\nContent-Length: " + batch.length() + "\r\n";
+    var over = new CompletableFuture<Void>();
+    cluster.holdClock(over);
+    try (Socket leaver = client.raw(head + "\r\n" + batch)) {
+      leaver.shutdownOutput();
+      assertThat(leaver.getInputStream().readAllBytes()).isEmpty();
+      cluster.awaitEventLoops();
+      try (Socket next = client.raw(head + "Expect: 100-continue\r\n\r\n")) {
+        assertThat(next.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 429");
+      }
+    } finally {
+      over.complete(null);
+    }
+    await("room", () -> client.post("/v1/batch", batch).status() == 200);
   }
 
   @Test

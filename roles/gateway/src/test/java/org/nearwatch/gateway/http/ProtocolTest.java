@@ -36,6 +36,28 @@ class ProtocolTest {
     cluster.close();
   }
 
+  @Test
+  void aDeleteWithABodyIsRefusedAndStoresNothing() throws IOException {
+    String path = "/v1/subscriptions/" + client.subscribe("sofa", 1);
+    String chunked =
+        "DELETE %s HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n"
+            .formatted(path);
+    String keyed = "DELETE /v1/posts/a HTTP/1.0\r\nContent-Length: 11\r\n\r\n{\"key\":\"k\"}";
+
+    assertThat(client.rawAnswer(keyed)).contains(" 400 ", "give its key in the query");
+    assertThat(client.rawAnswer(chunked + "zz\r\n")).startsWith("HTTP/1.1 400");
+    client.postAt(0, "sofa");
+    client.get(path).expect(200);
+    assertThat(client.rawAnswer(chunked + "2\r\n{}\r\n0\r\n\r\n")).startsWith("HTTP/1.1 200");
+    client.get(path).expect(410);
+  }
+
+  @Test
+  void aPageOfAnotherOriginMayReadWhereTheFeedGoesOn() {
+    Client.Answer page = client.get("/v1/feed", "Origin", TestCluster.ALLOWED_ORIGIN).expect(200);
+    assertThat(page.header("access-control-expose-headers")).contains("Nearwatch-After");
+  }
+
   /** A slash with a space on each side ends a line. */
   @ParameterizedTest
   @CsvSource(

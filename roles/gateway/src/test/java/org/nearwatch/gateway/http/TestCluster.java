@@ -266,6 +266,16 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
+  /** Stops all simulated nodes until {@code over} completes. */
+  void holdClock(CompletableFuture<?> over) {
+    tasks.add(over::join);
+  }
+
+  /** Waits until each event loop has done what it was given so far. */
+  void awaitEventLoops() {
+    eventLoops.forEach(loop -> CompletableFuture.runAsync(() -> {}, loop).join());
+  }
+
   private void drive() {
     try {
       while (serving) {
@@ -276,7 +286,7 @@ final class TestCluster implements AutoCloseable {
         }
         world.runFor(4);
         if (waitsForEventLoops) {
-          eventLoops.forEach(loop -> CompletableFuture.runAsync(() -> {}, loop).join());
+          awaitEventLoops();
         }
       }
     } catch (InterruptedException e) {

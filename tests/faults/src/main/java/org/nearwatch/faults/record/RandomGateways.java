@@ -72,11 +72,18 @@ public final class RandomGateways implements AutoCloseable {
     urls.add(url);
   }
 
+  /** A write that must be dated is sent again with the date that it is told. */
   public HttpResponse<String> call(String method, String path, String body)
       throws IOException, InterruptedException {
     URI gateway = pick();
     try {
-      return send(gateway, method, path, body, Map.of(), HttpResponse.BodyHandlers.ofString());
+      var text = HttpResponse.BodyHandlers.ofString();
+      HttpResponse<String> answer = send(gateway, method, path, body, Map.of(), text);
+      if (answer.statusCode() != 428) {
+        return answer;
+      }
+      String end = ApiJson.parse(answer.body()).path("position").asText("0");
+      return send(gateway, method, path, body, Map.of("Nearwatch-Seen", end), text);
     } catch (IOException e) {
       // It was left out before this thread got as far as connecting, so nothing has been sent.
       if (!urls.contains(gateway)
