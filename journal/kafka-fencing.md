@@ -12,7 +12,7 @@ The log refuses a write whose source was claimed again. That alone is not enough
 
 The task also commits before it claims, so that one which cannot reach Kafka does not keep fencing its successor.
 
-**The price is one private field.** Connect tells a task nothing of a commit's outcome. An admin client would need the worker's addresses and credentials again, in every connector. Throwing from `preCommit` makes Connect show the last committed offsets, but logs an error and rewinds at each rebalance. So `Membership` takes the `consumer` of `WorkerSinkTaskContext`, which 3.6.0 and 4.4.0 both have, and a task without it does not start.
+**The price is one private field.** Connect tells a task nothing of a commit's outcome. An admin client would need the worker's addresses and credentials again, in every connector. Throwing from `preCommit` makes Connect show the last committed offsets, but logs an error and rewinds at each rebalance. So `PartitionOwnership` takes the `consumer` of `WorkerSinkTaskContext`, which 3.6.0 and 4.4.0 both have, and a task without it does not start.
 
 **Claims are made in `put`**, not in `open`, where an exception ends the task and a wait holds up the whole group. A failed poll drops its claims, so its held tries are fenced too.
 

@@ -19,7 +19,7 @@ public final class Claim {
 
   Claim(WriteBatcher writes, String source, OptionalLong epoch) {
     this.writes = writes;
-    fence = epoch.isPresent() ? Sources.fence(source, epoch.getAsLong()) : null;
+    fence = epoch.isPresent() ? Claiming.fence(source, epoch.getAsLong()) : null;
   }
 
   /** False until an upgrade from 0.4.0 is finalized. The writes are then like the client's own. */

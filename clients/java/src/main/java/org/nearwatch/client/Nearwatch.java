@@ -100,7 +100,7 @@ public final class Nearwatch implements AutoCloseable {
    * @throws NearwatchException which is fenced if another writer has claimed it during the call
    */
   public Claim claim(String source) throws InterruptedException {
-    return new Claim(writes, source, Sources.claim(gateways, source));
+    return new Claim(writes, source, Claiming.claim(gateways, source));
   }
 
   /** The live post with an id, as a match at no distance. */

@@ -63,7 +63,7 @@ final class WriteGuard {
 
   private void claim(int gateway) throws InterruptedException {
     try {
-      epoch = Sources.tryClaim(gateways, gateway, source, "{}").orElse(epoch);
+      epoch = Claiming.tryClaim(gateways, gateway, source, "{}").orElse(epoch);
       owesClaim = false;
     } catch (NearwatchException failure) {
       // A token that may not post gets that answer for each post, and its other writes go on.
@@ -97,7 +97,7 @@ final class WriteGuard {
             "Nearwatch-Seen",
             Long.toString(date),
             "Nearwatch-Fence",
-            Sources.fence(source, epoch)));
+            Claiming.fence(source, epoch)));
   }
 
   private long dateOf(List<PendingWrite> batch) {

@@ -29,15 +29,15 @@ final class FailedPoll {
   }
 
   void written() {
-    unwritten.forEach(record -> overstated.remove(Membership.partitionOf(record)));
+    unwritten.forEach(record -> overstated.remove(PartitionOwnership.partitionOf(record)));
     unwritten = List.of();
   }
 
   void revoke(Collection<TopicPartition> partitions) {
     for (SinkRecord record : unwritten) {
-      if (partitions.contains(Membership.partitionOf(record))) {
+      if (partitions.contains(PartitionOwnership.partitionOf(record))) {
         revoked.add(record);
-        overstated.add(Membership.partitionOf(record));
+        overstated.add(PartitionOwnership.partitionOf(record));
       }
     }
   }

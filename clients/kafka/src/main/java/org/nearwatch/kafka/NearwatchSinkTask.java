@@ -64,7 +64,7 @@ public final class NearwatchSinkTask extends SinkTask {
     var settings = new SinkSettings(given);
     fields = settings.postFields();
     client = settings.connect(patience);
-    claims = new PartitionClaims(client, Membership.of(context));
+    claims = new PartitionClaims(client, PartitionOwnership.of(context));
   }
 
   @Override
@@ -93,7 +93,7 @@ public final class NearwatchSinkTask extends SinkTask {
       write(records);
     } catch (RetriableException e) {
       // They are fenced, or a try is still under way, which the next claims will fence.
-      requireNonNull(claims).drop(records.stream().map(Membership::partitionOf).toList());
+      requireNonNull(claims).drop(records.stream().map(PartitionOwnership::partitionOf).toList());
       context.timeout(ThreadLocalRandom.current().nextInt(MOST_PAUSE_MILLIS) + 1L);
       throw e;
     } catch (InterruptedException e) {

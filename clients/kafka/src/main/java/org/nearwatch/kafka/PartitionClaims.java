@@ -31,25 +31,25 @@ final class PartitionClaims {
   private static final int CLAIMS_A_POLL = 200;
 
   private final Nearwatch client;
-  private final Membership membership;
+  private final PartitionOwnership ownership;
   private final Map<TopicPartition, Claim> held = new HashMap<>();
   private boolean hasWarned;
 
-  PartitionClaims(Nearwatch client, Membership membership) {
+  PartitionClaims(Nearwatch client, PartitionOwnership ownership) {
     this.client = client;
-    this.membership = membership;
+    this.ownership = ownership;
   }
 
   /** Claims all the task's partitions that it does not hold, and gives each record's claim. */
   Function<SinkRecord, Claim> holdFor(Collection<SinkRecord> records) throws InterruptedException {
     List<TopicPartition> wanted =
-        membership.partitions().stream()
+        ownership.partitions().stream()
             .filter(each -> !held.containsKey(each))
             .limit(CLAIMS_A_POLL)
             .toList();
     if (!wanted.isEmpty()) {
       // This one only keeps a task that is cut off from Kafka from disturbing its successor.
-      membership.prove(wanted, records);
+      ownership.prove(wanted, records);
       Map<TopicPartition, Claim> made = new HashMap<>();
       for (TopicPartition each : wanted) {
         Claim claim = client.claim(sourceOf(each));
@@ -59,15 +59,15 @@ final class PartitionClaims {
         }
         made.put(each, claim);
       }
-      membership.prove(wanted, records);
+      ownership.prove(wanted, records);
       held.putAll(made);
       hasWarned = false;
       LOG.info("Claimed {}, so no task that had them before can write", wanted);
     }
-    if (!held.keySet().containsAll(membership.partitions())) {
+    if (!held.keySet().containsAll(ownership.partitions())) {
       throw new RetriableException("more partitions are still to be claimed");
     }
-    return record -> requireNonNull(held.get(Membership.partitionOf(record)));
+    return record -> requireNonNull(held.get(PartitionOwnership.partitionOf(record)));
   }
 
   void drop(Collection<TopicPartition> partitions) {

@@ -5,8 +5,8 @@ import java.util.OptionalLong;
 import java.util.UUID;
 
 /** The calls by which a writer claims a source. */
-final class Sources {
-  private Sources() {}
+final class Claiming {
+  private Claiming() {}
 
   static String fence(String source, long position) {
     return source + "@" + position;

@@ -17,15 +17,15 @@ import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTaskContext;
 
 /** Asks Kafka whether a task still owns its partitions. Confined to the task's thread. */
-record Membership(Consumer<?, ?> consumer) {
+record PartitionOwnership(Consumer<?, ?> consumer) {
   private static final Duration WAIT = Duration.ofSeconds(15);
 
   /** Connect's API tells a task neither its generation nor whether a commit has succeeded. */
-  static Membership of(SinkTaskContext context) {
+  static PartitionOwnership of(SinkTaskContext context) {
     try {
       Field consumer = context.getClass().getDeclaredField("consumer");
       consumer.setAccessible(true);
-      return new Membership((Consumer<?, ?>) consumer.get(context));
+      return new PartitionOwnership((Consumer<?, ?>) consumer.get(context));
     } catch (ReflectiveOperationException e) {
       throw new ConnectException(
           "this worker hides the task's consumer, which the sink needs in order to fence the task"
