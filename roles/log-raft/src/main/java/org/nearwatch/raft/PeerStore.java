@@ -307,6 +307,7 @@ final class PeerStore {
    * rest.
    *
    * @param fresh a peer that the nodes which are left behind do not know, and so cannot call
+   * @param logEnd the last entry to keep
    * @param feed how far the replica has come. It ignores entries up to there, so a log that ends
    *     sooner, as after damage, is given up for it.
    */
@@ -315,6 +316,10 @@ final class PeerStore {
       throws IOException {
     Peer old = Objects.requireNonNull(peer);
     write(old, released);
+    if (logEnd.isBefore(inspect().end())) {
+      ratis.renewNewestSegment();
+      ratis.cutAfter(logEnd.index());
+    }
     LogPoint end = logEnd;
     if (feed.index() > logEnd.index()) {
       release(old, feed);

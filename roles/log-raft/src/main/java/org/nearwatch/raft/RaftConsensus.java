@@ -9,6 +9,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.jspecify.annotations.Nullable;
@@ -53,12 +54,13 @@ final class RaftConsensus implements Consensus {
   private static final long COMPLAIN_MILLIS = 10_000;
 
   /** Time for a node that is up to be dialled and to answer. */
-  private static final long GONE_AFTER_MILLIS = 3000;
+  static final long GONE_AFTER_MILLIS = 3000;
 
   private interface Step {
     void run() throws IOException;
   }
 
+  private final Function<LogPoint, TailInquest> inquests;
   private final Loop loop;
   private final Network network;
   private final NodeSpec self;
@@ -90,6 +92,7 @@ final class RaftConsensus implements Consensus {
   /** Why it did not go on alone, until it takes part all the same. */
   private @Nullable String droppedOrder;
 
+  private @Nullable TailInquest inquest;
   private @Nullable Running running;
   private long leadingTerm;
   private long gateSinceMillis;
@@ -115,6 +118,7 @@ final class RaftConsensus implements Consensus {
     store =
         new PeerStore(self.name(), env.disk(), folder, logs.stream().map(Peer::founder).toList());
     nodes = logs.stream().map(NodeSpec::name).toList();
+    inquests = end -> new TailInquest(env, spec, store, replica, end);
     entrance = new Entrance(self, others);
     members = new Members(env, others, new Conversation());
     probe = new DiskProbe(env, this::noteProbe);
@@ -180,7 +184,7 @@ final class RaftConsensus implements Consensus {
     status.figure("raft_term", running == null ? 0 : running.ratis().term());
     status.figure("raft_at_gate", atGate == null ? 0 : 1);
     status.figure("raft_starts_total", starts);
-    Stream.of(held, droppedOrder)
+    Stream.of(held, droppedOrder, inquest == null ? null : inquest.trouble())
         .filter(Objects::nonNull)
         .forEach(words -> status.trouble(Trouble.Harm.AT_RISK, words));
     boolean failing = refused || probe.isFailing() || (running != null && running.isStalled());
@@ -236,6 +240,7 @@ final class RaftConsensus implements Consensus {
           entrance.arrive();
           holdings = store.holdings();
           rehearsed = false;
+          inquest = null;
           atGate = standing;
           gateSinceMillis = loop.nowMillis();
           complainedAtMillis = gateSinceMillis - COMPLAIN_MILLIS + GONE_AFTER_MILLIS;
@@ -421,6 +426,15 @@ final class RaftConsensus implements Consensus {
   }
 
   private void goOnAlone(Standing own, long term, Peer fresh) {
+    if (inquest == null) {
+      vouchedAtGate = false;
+      replica.withhold();
+      inquest = inquests.apply(own.end());
+    }
+    if (!inquest.isOver()) {
+      return;
+    }
+    LogPoint kept = inquest.kept();
     LOG.warn(
         "going on without {}. The log will lack acknowledged writes that this node lacks, and"
             + " positions leap. The other log nodes will fetch this one's feed.",
@@ -431,7 +445,7 @@ final class RaftConsensus implements Consensus {
         feed -> {
           byte[] leap = replica.leapEntry();
           offLoop(
-              () -> store.goOnAlone(fresh, own.end(), feed, term, leap),
+              () -> store.goOnAlone(fresh, kept, feed, term, leap),
               forced -> start(fresh, forced.term(), forced.end()));
         });
   }

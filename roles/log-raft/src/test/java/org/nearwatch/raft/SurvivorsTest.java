@@ -9,15 +9,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
-import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
 import org.nearwatch.log.Forks;
-import org.nearwatch.log.LogPoint;
 import org.nearwatch.log.Samples;
 import org.nearwatch.testkit.KnownBug;
 
@@ -103,14 +99,7 @@ class SurvivorsTest {
       log.awaitReady(0, 1, 2);
       log.assertNothingLost(0, 0, 1);
       log.stop(0, 1, 2);
-      RatisFiles files = new RatisFiles(log.folder(1).resolve("raft"));
-      LogPoint end = files.mend(LogPoint.NONE, false).end();
-      // A leader's next proposal, which reached no other disk.
-      var data =
-          StateMachineLogEntryProto.newBuilder()
-              .setLogData(ByteString.copyFrom(Samples.entryOf(Samples.post("unheard"))));
-      var entry = LogEntryProto.newBuilder().setTerm(end.term() + 10).setIndex(end.index() + 1);
-      files.append(List.of(entry.setStateMachineLogEntry(data).build()));
+      DeposedLeaderTest.appendUnheardWrite(log, 1);
 
       assertThat(troublesOnRejoining(log)).isEmpty();
     }

@@ -20,6 +20,9 @@ public final class FeedRehearsal {
   public interface Entries {
     /** Some of those that follow this one, with none left out; none at the end. Blocks. */
     SortedMap<LogPoint, byte[]> after(LogPoint point) throws IOException;
+
+    /** Hears what the feed has come to after each. */
+    default void onApplied(FeedSpan feed) {}
   }
 
   private FeedRehearsal() {}
@@ -39,6 +42,7 @@ public final class FeedRehearsal {
           some = entries.after(state.applied())) {
         for (var entry : some.entrySet()) {
           var _ = state.apply(entry.getKey(), entry.getValue(), new Unheard());
+          entries.onApplied(state.span());
         }
       }
     } catch (MalformedException | Format.UnknownVersionException e) {

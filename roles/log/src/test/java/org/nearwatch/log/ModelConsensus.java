@@ -6,7 +6,9 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Settings;
@@ -91,6 +93,18 @@ public final class ModelConsensus {
     private Image(long firstIndex, List<Committed> entries) {
       this.firstIndex = firstIndex;
       this.entries = List.copyOf(entries);
+    }
+
+    Image with(LogPoint point, byte[] entry) {
+      List<Committed> longer = new ArrayList<>(entries);
+      longer.add(new Committed(point, entry));
+      return new Image(firstIndex, longer);
+    }
+
+    NavigableMap<LogPoint, byte[]> entries() {
+      NavigableMap<LogPoint, byte[]> all = new TreeMap<>();
+      entries.forEach(each -> all.put(each.point(), each.entry()));
+      return all;
     }
 
     /** Of a log whose nodes have been restored from a backup. */

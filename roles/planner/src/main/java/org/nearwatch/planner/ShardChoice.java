@@ -35,7 +35,10 @@ final class ShardChoice {
     }
     Claim best =
         claims.values().stream().filter(each -> each.trail() != 0).max(Claim.ORDER).orElse(null);
-    if (best == null) {
+    // One that has seen more may yet be mended, and only an operator may give it up.
+    if (best == null
+        || claims.values().stream()
+            .anyMatch(each -> each.trail() == 0 && each.lostWrites() > best.lostWrites())) {
       return Optional.empty();
     }
     boolean chosen = best.trail() == shard.choice().trail();

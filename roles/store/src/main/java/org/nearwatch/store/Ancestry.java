@@ -38,6 +38,16 @@ final class Ancestry {
     return copy;
   }
 
+  /** Whether the copy has yet to see a tick. */
+  boolean isBlank() {
+    return end == 0 && ticks.isEmpty();
+  }
+
+  /** The runs of all its ticks. Empty ones may be missing. */
+  Runs runs() {
+    return runs;
+  }
+
   /** Whether the last history that the copy has come to was not its own. */
   boolean isContradicted() {
     return contradicted;
@@ -46,6 +56,10 @@ final class Ancestry {
   void onTick(Tick tick) {
     if (tick.endPosition() > end) {
       ticks.put(tick.endPosition(), tick.checksumAfter());
+      runs =
+          tick.run() == Runs.UNNAMED || tick.isHeartbeat()
+              ? runs
+              : runs.with(tick.run(), tick.startPosition());
     }
     if (ticks.size() > MOST_TICKS) {
       ticks.removeFirstInt();

@@ -3,8 +3,8 @@ package org.nearwatch.store;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -25,15 +25,23 @@ import org.nearwatch.storage.Sharding;
 
 /**
  * Reads the feed for a node's copies. Each begins with a reader of its own, so that one which is
- * behind holds up no other, and readers become one when they reach the same position.
+ * behind holds up no other, and readers become one when they reach the same position. Beyond a few
+ * readers, a copy waits with one that is behind it until that has come to its position.
  */
 final class FeedFollowers {
+  /** Of followers, and of scouts. Each may have {@code ReadProtocol.WINDOW_BYTES} in the heap. */
+  static final int MOST_READERS = 4;
+
   private final Env env;
   private final List<Address> logs;
   private final IntSupplier shards;
   private final Runnable progress;
   private final TimeSheet sheet;
   private final List<Follower> all = new ArrayList<>();
+
+  /** The first few are at work. */
+  private final List<Scout> scouts = new ArrayList<>();
+
   private long resumedAtMillis;
 
   /** {@code progress} runs after each tick. */
@@ -47,7 +55,29 @@ final class FeedFollowers {
   }
 
   void add(ShardCopy copy) {
-    all.add(new Follower(copy));
+    long after = copy.readsAfter();
+    Follower follower = all.size() < MOST_READERS ? open(after) : nearestBehind(after);
+    follower.copies.put(copy.shard, copy);
+  }
+
+  private Follower open(long after) {
+    all.add(new Follower(after));
+    return all.getLast();
+  }
+
+  /** If all are past the position, the hindmost goes back to it. */
+  private Follower nearestBehind(long after) {
+    List<Follower> inOrder =
+        all.stream().sorted(Comparator.comparingLong(each -> each.reader.position())).toList();
+    for (Follower follower : inOrder.reversed()) {
+      if (follower.reader.position() <= after) {
+        return follower;
+      }
+    }
+    inOrder.getFirst().close();
+    Follower earlier = open(after);
+    earlier.copies.putAll(inOrder.getFirst().copies);
+    return earlier;
   }
 
   void remove(ShardCopy copy) {
@@ -66,7 +96,10 @@ final class FeedFollowers {
     if (after >= gap.after()) {
       found.accept(false);
     } else {
-      new Scout(seen, after, gap, found).start();
+      scouts.add(new Scout(seen, after, gap, found));
+      if (scouts.size() <= MOST_READERS) {
+        scouts.getLast().start();
+      }
     }
   }
 
@@ -80,6 +113,7 @@ final class FeedFollowers {
 
   void report(NodeStatus.Builder status) {
     sheet.report(status);
+    status.figure("shard_feed_readers", all.size());
   }
 
   private interface Changes {
@@ -143,7 +177,7 @@ final class FeedFollowers {
     @Override
     public void onCompared(boolean same) {
       if (same) {
-        done.accept(false);
+        end(false);
       } else {
         reader = new FeedReader(env, logs, after, this);
       }
@@ -175,7 +209,13 @@ final class FeedFollowers {
     }
 
     private void end(boolean mayChange) {
-      Objects.requireNonNull(reader).close();
+      if (reader != null) {
+        reader.close();
+      }
+      scouts.remove(this);
+      if (scouts.size() >= MOST_READERS) {
+        scouts.get(MOST_READERS - 1).start();
+      }
       done.accept(mayChange);
     }
   }
@@ -185,11 +225,10 @@ final class FeedFollowers {
     final FeedReader reader;
     boolean hasTicked;
 
-    Follower(ShardCopy first) {
-      copies.put(first.shard, first);
+    Follower(long after) {
       List<Address> sources = new ArrayList<>(logs);
       Collections.rotate(sources, env.loop().random().nextInt(sources.size()));
-      reader = new FeedReader(env, sources, first.readsAfter(), this);
+      reader = new FeedReader(env, sources, after, this);
     }
 
     void close() {
@@ -203,11 +242,25 @@ final class FeedFollowers {
 
     @Override
     public void onTick(Tick tick) {
-      List<ShardCopy> accepting =
-          List.copyOf(copies.values()).stream().filter(copy -> copy.accepts(tick)).toList();
+      @Nullable ShardCopy[] accepting = new ShardCopy[shards.getAsInt()];
+      for (ShardCopy copy : List.copyOf(copies.values())) {
+        boolean isDue = tick.endPosition() >= copy.readsAfter() + (tick.isHeartbeat() ? 0 : 1);
+        accepting[copy.shard] = isDue && copy.accepts(tick) ? copy : null;
+      }
       sheet.beginBatch();
-      forEachChange(tick, this::change);
-      accepting.forEach(copy -> copy.endTick(tick));
+      forEachChange(
+          tick,
+          (shard, change) -> {
+            ShardCopy copy = accepting[shard];
+            if (copy != null) {
+              copy.apply(change);
+            }
+          });
+      for (ShardCopy copy : accepting) {
+        if (copy != null) {
+          copy.endTick(tick);
+        }
+      }
       if (!tick.isPlan()) {
         tick.forEach((position, _, _, length) -> sheet.weigh(position, length));
       }
@@ -221,13 +274,6 @@ final class FeedFollowers {
       progress.run();
     }
 
-    private void change(int shard, ShardCopy.Reading change) {
-      ShardCopy copy = copies.get(shard);
-      if (copy != null) {
-        copy.apply(change);
-      }
-    }
-
     private void absorbEquals() {
       for (Follower other : List.copyOf(all)) {
         if (!equals(other) && other.hasTicked && other.reader.position() == reader.position()) {
@@ -239,14 +285,23 @@ final class FeedFollowers {
 
     @Override
     public void onTrimmed(long oldestPosition) {
-      for (ShardCopy copy : List.copyOf(copies.values())) {
-        copy.onTrimmed(oldestPosition);
+      close();
+      for (ShardCopy copy : copies.values()) {
+        if (isAhead(copy)) {
+          add(copy);
+        } else {
+          copy.onTrimmed(oldestPosition);
+        }
       }
+    }
+
+    private boolean isAhead(ShardCopy copy) {
+      return copy.readsAfter() > reader.position();
     }
 
     @Override
     public void onHole() {
-      copies.values().forEach(ShardCopy::onHole);
+      copies.values().stream().filter(copy -> !isAhead(copy)).forEach(ShardCopy::onHole);
     }
   }
 }

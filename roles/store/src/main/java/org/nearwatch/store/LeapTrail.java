@@ -49,15 +49,18 @@ record LeapTrail(List<Skip> skips) {
     return skips.stream().allMatch(skip -> losses.gaps().stream().anyMatch(skip::isWithin));
   }
 
-  /** How many records it has seen in the gaps that it has crossed. */
-  long lostWrites(Losses losses) {
-    long seen = 0;
-    for (Losses.Gap lost : losses.gaps()) {
-      long skipped =
-          skips.stream().filter(skip -> skip.isWithin(lost)).mapToLong(s -> size(s.gap)).sum();
-      seen += skipped == 0 ? 0 : size(lost) - skipped;
-    }
-    return seen;
+  /** Names the whole of it. */
+  long name() {
+    return nameBy(Long.MAX_VALUE);
+  }
+
+  /** How many of a gap's records a copy has seen that has come to a position by this trail. */
+  long seenIn(Losses.Gap lost, long position) {
+    long passed = Math.clamp(position - lost.after(), 0, size(lost));
+    long skipped =
+        skips.stream().filter(skip -> skip.isWithin(lost)).mapToLong(s -> size(s.gap)).sum();
+    // A store that a restore has made has no skips for the gaps before it.
+    return skipped == 0 && !lost.covers(position) ? 0 : passed - skipped;
   }
 
   private static long size(Losses.Gap gap) {

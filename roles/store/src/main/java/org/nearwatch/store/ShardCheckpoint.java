@@ -3,10 +3,12 @@ package org.nearwatch.store;
 import java.io.IOException;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.DiskFile;
+import org.nearwatch.core.plan.Losses;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.feed.History;
 import org.nearwatch.replica.Frames;
 import org.nearwatch.replica.MarkFile;
 import org.nearwatch.replica.Space;
@@ -29,6 +31,24 @@ record ShardCheckpoint(
 
   static ShardCheckpoint atStart(int shard) {
     return new ShardCheckpoint(shard, 0, 0, Image.EMPTY);
+  }
+
+  History history() {
+    return seen().history(ancestry);
+  }
+
+  Seen seen() {
+    return new Seen(position, trail);
+  }
+
+  /**
+   * Whether a restore made it from another backup than the log's. It has only the posts that were
+   * in a result then, so the feed does not lead from it to what the other copies have.
+   */
+  boolean isOfAnotherFounding(Losses losses) {
+    return position > 0
+        && ancestry.isBlank()
+        && losses.gaps().stream().noneMatch(gap -> gap.after() == position);
   }
 
   WireWriter write(WireWriter out) {

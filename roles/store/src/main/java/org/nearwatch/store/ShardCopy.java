@@ -2,6 +2,7 @@ package org.nearwatch.store;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -22,14 +23,16 @@ import org.slf4j.LoggerFactory;
  * <pre>
  *   none --loaded, fetched, or begun on a whole feed--> open --a tick continues it--> vouched
  *   vouched --it reaches the feed's end--> live --it falls far behind--> vouched
- *   any --the feed does not lead on from it--> none
+ *   any --the feed after it is trimmed, or a record cannot be applied--> none
+ *   any --the log has another feed--> parted --a leap--> open
  * </pre>
  *
  * <p>A damaged copy goes on, since no read of it can be wrong, until a fetched one takes its place.
  *
  * <p>It crosses a leap by itself, with all that it has seen, and follows the feed on. But it is
  * live again only once the plan has settled on its {@link LeapTrail}. If another is chosen, it is
- * fetched.
+ * fetched, unless this one is on {@link Hold}. docs/internals/store.md has the proof for each way
+ * in which a copy ends.
  */
 final class ShardCopy {
   private static final Logger LOG = LoggerFactory.getLogger(ShardCopy.class);
@@ -37,7 +40,8 @@ final class ShardCopy {
   /** Files that could not be read are tried again so often, in case no other copy is left. */
   private static final long RELOAD_MILLIS = 10_000;
 
-  private static final String OTHER_FEED = "its folder has seen another feed than the log's";
+  /** A log that has told nothing for so long may be lost, with the feed after a checkpoint. */
+  private static final long LOG_SILENCE_MILLIS = 3000;
 
   /** Reads the contents. */
   interface Reading {
@@ -58,6 +62,8 @@ final class ShardCopy {
   private Ancestry ancestry = new Ancestry();
   private Plan plan;
   private History log = History.UNKNOWN;
+  private long logHeardAtMillis = Long.MIN_VALUE / 2;
+  private Comparison comparison = new Comparison();
 
   /** The gap that it last found itself in. */
   private Losses.@Nullable Gap met;
@@ -68,6 +74,9 @@ final class ShardCopy {
   private boolean vouched;
   private boolean live;
   private boolean loading;
+
+  /** It has seen writes in place of which the log has others, and follows the feed no more. */
+  private boolean parted;
 
   /** Whether the disk has failed to give it before, so that a fetch need not wait for a load. */
   private boolean hasFailed;
@@ -114,13 +123,60 @@ final class ShardCopy {
     return live;
   }
 
-  boolean mayComeAlive() {
-    return loading || open != null;
+  /** Whether the node has anything of the shard, in its heap or on its disk. */
+  boolean exists() {
+    return loading || open != null || shelf.hasCheckpoint();
+  }
+
+  Comparison comparison() {
+    return comparison;
   }
 
   /** Whether it should be fetched. */
   boolean needsReplacing() {
-    return open == null ? !loading || hasFailed : (isUnsound(open) || isPassedOver());
+    return hold() == null
+        && (open == null ? !loading || hasFailed : (isUnsound(open) || isPassedOver()));
+  }
+
+  /** Whether it is, or may soon be, of use to another node. */
+  boolean isFit() {
+    return hold() == null && !needsReplacing();
+  }
+
+  /** Whether the chosen copies have all that it has, as far as its files can tell. */
+  boolean mayBeDeleted() {
+    return isSettled() && hold() == null && (vouched || (open == null && (!loading || hasFailed)));
+  }
+
+  /** Why it must stay as it is, if it must. */
+  @Nullable Hold hold() {
+    if (parted) {
+      return Hold.PARTED;
+    } else if (comparison.isOdd()) {
+      return Hold.ODD;
+    }
+    boolean further =
+        choice().at() >= plan.losses().leaptTo()
+            && seen().lostWrites(plan.losses()) > choice().lostWrites()
+            && !comparison.equalsThatOf(choice().trail());
+    return further ? Hold.FURTHER : null;
+  }
+
+  /** The feed that its contents have followed, or else its files. */
+  Optional<History> history() {
+    return open != null
+        ? Optional.of(seen().history(ancestry))
+        : Optional.ofNullable(shelf.durable()).map(ShardCheckpoint::history);
+  }
+
+  /** What its contents have seen, or else its files. */
+  private Seen seen() {
+    ShardCheckpoint durable = shelf.durable();
+    return open != null
+        ? new Seen(position, trail)
+        : durable == null || durable.isOfAnotherFounding(plan.losses())
+            ? Seen.NOTHING
+            : durable.seen();
   }
 
   private boolean isUnsound(Open contents) {
@@ -142,29 +198,48 @@ final class ShardCopy {
 
   /** Whether another node's checkpoint may replace it. */
   boolean wouldTake(ShardCheckpoint theirs) {
-    return theirs.trail().follows(choice()) && theirs.trail().isWithin(plan.losses());
+    return theirs.trail().follows(choice())
+        && theirs.trail().isWithin(plan.losses())
+        && losesNothingTo(theirs.seen());
+  }
+
+  /** Whether all that it has seen is in another copy, or in the feed that follows that. */
+  private boolean losesNothingTo(Seen other) {
+    boolean hearsLog = shop.env.loop().nowMillis() - logHeardAtMillis < LOG_SILENCE_MILLIS;
+    return hold() == null
+        && (hearsLog || other.position() >= position)
+        && (!seen().exceeds(other, plan.losses()) || comparison.equalsThatOf(other.trail().name()));
+  }
+
+  /** Whether it has lost writes that another lacks, so that waiting for that one is of no use. */
+  boolean exceeds(ShardCheckpoint theirs) {
+    return seen().exceeds(theirs.seen(), plan.losses());
   }
 
   /** Whether one that is made from a whole feed may, which would have none of the lost writes. */
   boolean wouldTakeTheFeed() {
-    return isSettled() ? choice().lostWrites() == 0 : !isPassedOver();
+    return (isSettled() ? choice().lostWrites() == 0 : !isPassedOver())
+        && losesNothingTo(Seen.NOTHING);
   }
 
   /** What it has for the planner to choose from. */
   ShardState.Claim claim() {
     if (isSettled() || (loading && !hasFailed) || (open == null && !shelf.isIdle())) {
       return ShardState.Claim.UNKNOWN;
-    } else if (open == null) {
-      return ShardState.Claim.none(plan.position());
+    }
+    long lostWrites = parted ? Long.MAX_VALUE : seen().lostWrites(plan.losses());
+    ShardState.Claim unusable = ShardState.Claim.unusable(plan.position(), lostWrites);
+    if (open == null || parted) {
+      return unusable;
     } else if (position < plan.losses().leaptTo() || !open.upkeep().hasCheckpoint(trail)) {
-      return isUnsound(open) ? ShardState.Claim.none(plan.position()) : ShardState.Claim.UNKNOWN;
+      return leastPosition > position || shop.isFailing() ? unusable : ShardState.Claim.UNKNOWN;
     }
     return new ShardState.Claim(
         plan.position(),
         trail.nameBy(plan.position()),
         !isUnsound(open),
         trail.follows(choice()),
-        trail.lostWrites(plan.losses()));
+        lostWrites);
   }
 
   /** Why it should. */
@@ -179,7 +254,7 @@ final class ShardCopy {
 
   /** Its checkpoint, if that is known to be sound and of the log's history. */
   @Nullable ShardCheckpoint soundCheckpoint() {
-    return open != null && open.upkeep().hasCheckpoint(trail) && vouched && !needsReplacing()
+    return open != null && open.upkeep().hasCheckpoint(trail) && vouched && isFit()
         ? shelf.durable()
         : null;
   }
@@ -229,6 +304,12 @@ final class ShardCopy {
   void onPlan(Plan latest) {
     if (latest.losses().leaptTo() != plan.losses().leaptTo()) {
       reloadSoon();
+      if (parted) {
+        // The log may have been forced on from a disk that has this copy's feed.
+        parted = false;
+        met = null;
+        followers.add(this);
+      }
     }
     plan = latest;
     live &= mayAnswer();
@@ -239,13 +320,15 @@ final class ShardCopy {
 
   void onHistory(Ancestry.Told latest) {
     log = latest.log();
+    logHeardAtMillis = shop.env.loop().nowMillis();
     ancestry.onHistory(latest);
     live &= mayAnswer();
   }
 
   private boolean mayAnswer() {
     return isSettled()
-        && trail.nameBy(Long.MAX_VALUE) == choice().trail()
+        && trail.name() == choice().trail()
+        && hold() == null
         && !ancestry.isContradicted();
   }
 
@@ -277,7 +360,7 @@ final class ShardCopy {
             return;
           }
           if (found) {
-            strand(OTHER_FEED, 0);
+            part();
           } else {
             cross(gap);
           }
@@ -286,6 +369,7 @@ final class ShardCopy {
 
   private void cross(Losses.Gap gap) {
     landing = gap.before() - 1;
+    parted = false;
     followers.add(this);
   }
 
@@ -315,6 +399,11 @@ final class ShardCopy {
         };
     shelf.load(
         checkpoint -> {
+          if (checkpoint.isOfAnotherFounding(plan.losses())) {
+            loading = false;
+            strand("it was restored from another backup than the log nodes were", 0);
+            return;
+          }
           promisedPosition = checkpoint.position();
           List<SegmentFile> files = checkpoint.image().files();
           shelf.hold(files);
@@ -345,6 +434,7 @@ final class ShardCopy {
     checksum = from.checksum();
     trail = from.trail();
     ancestry = from.ancestry().copy();
+    comparison = new Comparison();
     followers.add(this);
     meetLeaps();
   }
@@ -357,6 +447,7 @@ final class ShardCopy {
       open.upkeep().close();
     }
     open = null;
+    parted = false;
     vouched = false;
     live = false;
     position = 0;
@@ -387,14 +478,25 @@ final class ShardCopy {
     LOG.warn("shard {} cannot go on from position {}: {}", shard, position, why);
     ShardCheckpoint durable = shelf.durable();
     boolean mayGoBack =
-        (vouched || position == 0) && durable != null && durable.position() != position;
-    promisedPosition = why.equals(OTHER_FEED) ? 0 : promisedPosition;
+        open != null
+            && (vouched || position == 0)
+            && durable != null
+            && durable.position() != position;
     close();
     lack = why;
     leastPosition = oldestPosition;
     if (mayGoBack) {
       reloadSoon();
     }
+  }
+
+  /** It keeps all that it has seen, and saves it. */
+  private void part() {
+    LOG.error("at position {}, {}", position, Hold.PARTED.words("shard " + shard));
+    followers.remove(this);
+    parted = true;
+    live = false;
+    saveIfAt(position);
   }
 
   /** It waits for the hole to be mended, and meanwhile for a copy that is past it. */
@@ -406,7 +508,14 @@ final class ShardCopy {
   boolean accepts(Tick tick) {
     boolean comparable = position > 0 && landing == 0;
     if (tick.startPosition() < position || (comparable && tick.checksumBefore() != checksum)) {
-      strand(OTHER_FEED, 0);
+      part();
+      return false;
+    }
+    ShardCheckpoint durable = shelf.durable();
+    if (durable != null
+        && new Losses.Gap(position, tick.startPosition()).covers(durable.position())) {
+      // It was being made again, and its old files have seen more than it now can.
+      strand("the log has lost the feed that leads to its checkpoint", 0);
       return false;
     }
     if (tick.startPosition() > position) {
@@ -437,6 +546,9 @@ final class ShardCopy {
     if (open != null) {
       position = tick.endPosition();
       checksum = tick.checksumAfter();
+      comparison.note(
+          new Comparison.Mark(position, checksum, trail.name(), open.contents().digest()),
+          tick.wallMillis());
       open.upkeep().run(position, checksum, trail, ancestry);
     }
   }

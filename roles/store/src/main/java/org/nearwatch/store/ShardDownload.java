@@ -97,8 +97,8 @@ final class ShardDownload extends Download {
   private void onCheckpoint(ShardCheckpoint theirs) {
     require(theirs.position() >= leastPosition, "a checkpoint is too old");
     if (!copy.wouldTake(theirs)) {
-      // One of the two nodes has yet to hear of a leap, or of a choice.
-      fail(Failure.LATER);
+      // Unless it has less, one of the two nodes has yet to hear of a leap, or of a choice.
+      fail(copy.exceeds(theirs) ? Failure.ABSENT : Failure.LATER);
       return;
     }
     Image image = theirs.image().renamed(copy.shelf::newName);
@@ -170,10 +170,12 @@ final class ShardDownload extends Download {
     shop.work.chore(
         () -> Contents.open(copy.shard, fetched.image(), disk),
         contents -> {
-          if (leavesDisk()) {
+          // The copy may have seen more since this began.
+          if (leavesDisk() && copy.wouldTake(fetched)) {
             save(fetched, contents);
           } else {
             contents.close();
+            fail(Failure.LATER);
           }
         },
         this::onFailure);

@@ -1,6 +1,7 @@
 package org.nearwatch.store;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -10,6 +11,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeSpec;
@@ -45,6 +47,8 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
   private final FeedFollowers followers;
   private final Fetcher fetcher;
   private final Handover handover;
+  private final FeedOrigin origin;
+  private final DigestExchange digests;
   private final List<String> filesAtStart;
 
   /** Those that nobody has offered, and whose feed was not whole. */
@@ -70,6 +74,8 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
     followers = new FeedFollowers(env, logs, () -> plan.shards().size(), progress);
     fetcher = new Fetcher(env, self, this);
     handover = new Handover(env, spec, this);
+    origin = new FeedOrigin(env, logs);
+    digests = new DigestExchange(env, self, copies);
     Lender.Slots slots = new Lender.Slots();
     env.network().serve(Message.SERVICE, _ -> new Caller(slots));
   }
@@ -90,6 +96,7 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
                       followers));
       copy.onPlan(plan);
     }
+    digests.onPlan(plan);
     seekCopies();
   }
 
@@ -130,12 +137,12 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
   }
 
   private boolean isSpare(ShardCopy copy) {
-    return !holds(copy.shard) && (copy.mayComeAlive() || copy.shelf.hasCheckpoint());
+    return !holds(copy.shard) && copy.exists();
   }
 
   @Override
   public void onSafeElsewhere(int shard, long planVersion) {
-    if (planVersion == plan.version() && copy(shard).isSettled()) {
+    if (planVersion == plan.version() && copy(shard).mayBeDeleted()) {
       LOG.info("shard {} is safe on {}, and is deleted here", shard, holders(shard));
       copy(shard).close();
       copy(shard).shelf.clear();
@@ -171,7 +178,7 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
     if (oldest.isEmpty() || !copy(shard).needsReplacing()) {
       return;
     }
-    if (oldest.getAsLong() > 0 || !copy(shard).wouldTakeTheFeed()) {
+    if (oldest.getAsLong() > 0 || !copy(shard).wouldTakeTheFeed() || !origin.hadStore(plan)) {
       sourceless.add(shard);
     } else if (!copy(shard).hasUnknownPromise()) {
       copy(shard).begin(ShardCheckpoint.atStart(shard), Contents.empty(shard));
@@ -187,7 +194,7 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
   @Override
   public boolean mayHave(int shard) {
     ShardCopy copy = copies.get(shard);
-    return copies.isEmpty() || (copy != null && !copy.needsReplacing());
+    return copies.isEmpty() || (copy != null && copy.isFit());
   }
 
   /** Two nodes never drop a shard on each other's word: each speaks only by a plan as new. */
@@ -243,19 +250,28 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
         .figure("stored_subscribes", held[1])
         .figure(Signal.STORED_BYTES, held[2])
         .figure("copies_fetched_total", fetcher.fetched());
-    Map<String, List<String>> byLack = new TreeMap<>();
-    sourceless.forEach(
-        shard ->
-            byLack
-                .computeIfAbsent(copy(shard).lack(), _ -> new ArrayList<>())
-                .add("shard " + shard));
-    byLack.forEach(
-        (lack, shards) ->
-            status.trouble(
-                Trouble.Harm.NO_READS,
-                ("it needs a copy of %s (%s), no store node that is up has one, and the feed no"
-                        + " longer has its history: start a store node on a disk that has it")
-                    .formatted(String.join(", ", shards), lack)));
+    listBy(copy -> sourceless.contains(copy.shard) ? copy.lack() : null)
+        .forEach(
+            (lack, shards) ->
+                status.trouble(
+                    Trouble.Harm.NO_READS,
+                    ("it needs a copy of %s (%s), no store node that is up has one, and the feed no"
+                            + " longer has its history: start a store node on a disk that has it")
+                        .formatted(shards, lack)));
+    listBy(ShardCopy::hold)
+        .forEach((hold, shards) -> status.trouble(Trouble.Harm.NO_READS, hold.words(shards)));
+  }
+
+  /** Names the shards for which there is each reason. */
+  private <T> Map<T, String> listBy(Function<ShardCopy, @Nullable T> reasons) {
+    Map<T, String> lists = new LinkedHashMap<>();
+    for (ShardCopy copy : copies.values()) {
+      T reason = reasons.apply(copy);
+      if (reason != null) {
+        lists.merge(reason, "shard " + copy.shard, (some, more) -> some + ", " + more);
+      }
+    }
+    return lists;
   }
 
   private final class Caller extends Lender {

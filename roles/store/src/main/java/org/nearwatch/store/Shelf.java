@@ -58,6 +58,14 @@ final class Shelf {
     return file.matches("shard-\\d+(-.*)?");
   }
 
+  /** The shards whose checkpoints are among these files. */
+  static List<Integer> checkpointed(List<String> files) {
+    return files.stream()
+        .filter(file -> file.matches("shard-\\d{1,3}"))
+        .map(file -> Integer.valueOf(file.substring("shard-".length())))
+        .toList();
+  }
+
   static String checkpointName(int shard) {
     return "shard-" + shard;
   }

@@ -19,6 +19,7 @@ import org.nearwatch.feed.ClusterKey;
 import org.nearwatch.feed.FeedReader;
 import org.nearwatch.feed.History;
 import org.nearwatch.feed.PlanFollower;
+import org.nearwatch.feed.Testimony;
 import org.nearwatch.replica.ClusterMark;
 import org.nearwatch.replica.KeptFolders;
 import org.slf4j.LoggerFactory;
@@ -63,6 +64,7 @@ public final class StoreNode implements Node {
     this.sizes = sizes;
     server = new StoreServer(env, copies);
     rosters = new RosterClient(env, cluster);
+    env.network().serve(Testimony.SERVICE, _ -> new Witness(env, copies));
     KeptFolders.open(env, cluster.logAddresses(), Shelf::isState, this::readDisk);
   }
 

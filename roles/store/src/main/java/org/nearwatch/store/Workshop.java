@@ -79,6 +79,12 @@ final class Workshop {
     refusedAtMillis = taken ? Long.MIN_VALUE / 2 : env.loop().nowMillis();
   }
 
+  /** Whether the planner is told not to count on the disk. */
+  boolean isFailing() {
+    return work.longestMillis() > FAILING_MILLIS
+        || env.loop().nowMillis() - refusedAtMillis < FAILING_MILLIS;
+  }
+
   void report(NodeStatus.Builder status) {
     long refusedMillisAgo = env.loop().nowMillis() - refusedAtMillis;
     boolean hangs = work.longestMillis() > FAILING_MILLIS;
@@ -86,7 +92,7 @@ final class Workshop {
     long leftBytes = freeBytes - sizes.largestSegmentBytes() - reserveBytes;
     boolean full = leftBytes < 0;
     status
-        .figure(Signal.DISK_FAILING, hangs || refusedMillisAgo < FAILING_MILLIS ? 1 : 0)
+        .figure(Signal.DISK_FAILING, isFailing() ? 1 : 0)
         .figure("checkpoints_total", checkpoints)
         .figure("segment_merges_total", merges)
         .figure("shard_damages_total", damages);

@@ -87,7 +87,12 @@ class LeapTest {
     rig.world.runFor(30_000);
     assertThat(rig.answers()).isFalse();
     assertThat(rig.problems()).anyMatch(line -> line.contains("another copy was chosen"));
+
     rig.start("s0");
+    rig.await("an answer", rig::answers);
+    rig.world.runFor(10_000);
+    assertThat(rig.figure("s1", "copies_fetched_total")).isZero();
+    rig.giveUpCopies("s1", 0, 1, 2, 3);
 
     checkEachAndGoOn(rig);
   }
@@ -150,7 +155,11 @@ class LeapTest {
     rig.forceRecoveryFrom(rig.imageOfLog());
     rig.world.runFor(10_000);
     rig.world.network().heal();
+    rig.world.runFor(10_000);
+    assertThat(rig.figure("s0", "copies_fetched_total")).isZero();
+    rig.awaitProblem("s1: it keeps its copy");
 
+    rig.giveUpCopies("s1", 0, 1, 2, 3);
     checkEachAndGoOn(rig);
   }
 
@@ -351,7 +360,7 @@ class LeapTest {
   }
 
   /** Stops a node once it has saved more writes, and has the others save more. Gives its posts. */
-  private static Map<Long, Truth.Draft> leaveBehind(Rig rig, String store) {
+  static Map<Long, Truth.Draft> leaveBehind(Rig rig, String store) {
     rig.churn(30);
     rig.world.runFor(5000);
     rig.machine(store).kill();
@@ -367,7 +376,7 @@ class LeapTest {
     rig.stores.keySet().forEach(rig::start);
   }
 
-  private static void expect(Rig rig, Map<Long, Truth.Draft> posts) {
+  static void expect(Rig rig, Map<Long, Truth.Draft> posts) {
     rig.truth.live.clear();
     rig.truth.live.putAll(posts);
   }
@@ -386,7 +395,7 @@ class LeapTest {
   }
 
   /** Every copy is right, the newest posts can be removed, and the log trims again. */
-  private static void checkEachAndGoOn(Rig rig) {
+  static void checkEachAndGoOn(Rig rig) {
     rig.await("an answer", rig::answers);
     rig.awaitWhole();
     rig.stores.keySet().forEach(rig::checkAlone);

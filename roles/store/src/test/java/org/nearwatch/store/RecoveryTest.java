@@ -52,14 +52,20 @@ class RecoveryTest {
   }
 
   @Test
-  void aCopyOfAnotherHistoryIsReplaced() throws IOException {
+  void aCopyOfAnotherHistoryIsReplacedOnlyOnAnOperatorsWord() throws IOException {
     Rig rig = Rig.trimmed("a", "b");
     rig.machine("s0").kill();
     SimDisk disk = rig.machine("s0").disk();
     ShardCheckpoint own = ShardCheckpoint.load(0, disk, "shard-0");
-    new ShardCheckpoint(0, own.position(), own.checksum() + 1, Image.EMPTY).save(disk, "shard-0");
-
+    new ShardCheckpoint(
+            0, own.position(), own.checksum() + 1, own.trail(), own.ancestry(), Image.EMPTY)
+        .save(disk, "shard-0");
     rig.start("s0");
+    rig.awaitProblem("has seen another feed");
+    assertThat(rig.answers()).isTrue();
+    assertThat(rig.figure("s0", "copies_fetched_total")).isZero();
+
+    rig.giveUpCopies("s0", 0);
     rig.awaitWhole();
 
     assertThat(rig.figure("s0", "copies_fetched_total")).isOne();
@@ -219,7 +225,7 @@ class RecoveryTest {
   }
 
   @Test
-  void aShardThatIsMadeAgainDoesNotCountItsOldCheckpoint() throws IOException {
+  void aShardThatIsMadeAgainDoesNotCountItsOldCheckpoint() {
     Rig rig = new Rig(1, "a", "b");
     rig.await("a plan", () -> rig.plan().hasStore());
     rig.machine("s1").kill();
@@ -229,7 +235,7 @@ class RecoveryTest {
     rig.await("a checkpoint", () -> rig.status("s0").durablePosition() >= rig.end);
     rig.machine("s0").kill();
     SimDisk disk = rig.machine("s0").disk();
-    new ShardCheckpoint(0, rig.end, 12_345, Image.EMPTY).save(disk, "shard-0");
+    rig.damage("s0", 0, 1);
     disk.setCapacityBytes(0);
     // While another holder has no checkpoint, the log keeps its whole feed.
     rig.start("s0");

@@ -2,7 +2,9 @@ package org.nearwatch.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -41,13 +43,18 @@ import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.feed.Edit;
+import org.nearwatch.feed.History;
 import org.nearwatch.feed.LogLine;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.PlanFollower;
+import org.nearwatch.feed.Testimony;
 import org.nearwatch.feed.Write;
 import org.nearwatch.feed.WriteProtocol;
+import org.nearwatch.log.DeposedLeader;
+import org.nearwatch.log.FeedBackup;
 import org.nearwatch.log.ModelConsensus;
 import org.nearwatch.log.SimLog;
+import org.nearwatch.log.UncommittedTail;
 import org.nearwatch.planner.PlannerNode;
 import org.nearwatch.storage.Question;
 import org.nearwatch.storage.StoreClient;
@@ -99,7 +106,7 @@ final class Rig {
 
   final List<Removal.Reason> swept = new ArrayList<>();
 
-  private final ClusterSpec spec;
+  final ClusterSpec spec;
   private final Env user;
   private final Map<String, StoreNode> nodes = new HashMap<>();
   private final PlanFollower plans;
@@ -110,6 +117,11 @@ final class Rig {
    * needed.
    */
   Rig(long seed, String... hosts) {
+    this(seed, _ -> {}, hosts);
+  }
+
+  /** The same, on the disks that {@code prepare} puts in. */
+  Rig(long seed, Consumer<Rig> prepare, String... hosts) {
     world = new SimWorld(seed);
     truth = new Truth(new SplittableRandom(seed));
     List<NodeSpec> all = new ArrayList<>(SimLog.threeNodes());
@@ -139,6 +151,7 @@ final class Rig {
     plans = new PlanFollower(user, spec.logAddresses(), client::onPlan, () -> {});
     rosters = new RosterClient(user, spec);
     others.forEach(this::startOther);
+    prepare.accept(this);
     stores.keySet().forEach(this::start);
     log.awaitReady();
   }
@@ -170,6 +183,23 @@ final class Rig {
         log.addresses().stream().map(each -> world.node(each).disk().copy()).toList());
   }
 
+  /** The log's disks as a restore of a backup would make them. */
+  LogImage backUpLog() throws IOException {
+    Env env = world.node(new Address("backup", (int) end)).boot();
+    FeedBackup backup = new FeedBackup(env, log.addresses());
+    while (backup.extent() == null || backup.extent().end() < end) {
+      boolean[] done = {false};
+      backup.catchUp(() -> done[0] = true);
+      await("the backup", () -> done[0]);
+    }
+    SimDisk disk = new SimDisk();
+    for (String name : backup.finish()) {
+      byte[] file = env.disk().readAll(name);
+      disk.writeAtomically(name, file, file.length);
+    }
+    return new LogImage(ModelConsensus.Image.restored(), List.of(disk, disk, disk));
+  }
+
   /** Puts old disks into the log nodes, and restarts the planner, whose plan may be lost. */
   void rollBackTo(LogImage image) {
     NodeSpec planner = spec.withRole(Role.PLANNER).getFirst();
@@ -190,6 +220,31 @@ final class Rig {
     log.consensus().leapAt(log.addresses().getFirst());
     await("the leap", () -> plan().losses().leaptTo() > before);
     end = plan().losses().leaptTo();
+  }
+
+  /**
+   * The same from a leader that had been cut off with an entry of these posts, which nobody
+   * committed. It is left out if the store nodes that are up can prove that.
+   */
+  void forceRecoveryFromDeposed(LogImage image, int posts) {
+    List<byte[]> records =
+        Stream.generate(truth::lasting).limit(posts).map(Truth.Draft::record).toList();
+    log.addresses().forEach(node -> world.node(node).kill());
+    List<List<History>> heard = new ArrayList<>();
+    Testimony.gather(
+        user,
+        UncommittedTail.witnesses(image.disks().getFirst(), spec),
+        answers -> heard.add(answers.stream().flatMap(List::stream).toList()));
+    await("the store's word", () -> !heard.isEmpty());
+    forceRecoveryFrom(
+        new LogImage(
+            DeposedLeader.logOf(
+                image.entries(),
+                image.disks().getFirst(),
+                spec.settings(),
+                records,
+                heard.getFirst()),
+            image.disks()));
   }
 
   private void witness(long position, byte[] data, int at, int length) {
@@ -255,6 +310,28 @@ final class Rig {
     machine(store).kill();
     machine(store).replaceDisk(disk);
     start(store);
+  }
+
+  /** What an operator does who gives up the copies that a node keeps on hold. */
+  void giveUpCopies(String store, int... shards) {
+    machine(store).kill();
+    Arrays.stream(shards).forEach(shard -> machine(store).disk().delete("shard-" + shard));
+    start(store);
+  }
+
+  void awaitProblem(String words) {
+    await(words, () -> problems().stream().anyMatch(line -> line.contains(words)));
+  }
+
+  /** Flips a bit in each of a shard's segments, this share of the way through it. */
+  void damage(String store, int shard, double share) {
+    SimDisk disk = machine(store).disk();
+    for (String name : segments(store)) {
+      long size = disk.open(name).size();
+      if (ShardDraft.owns(shard, name) && size > 0) {
+        disk.flipBit(name, (int) (share * (size - 1)), 1);
+      }
+    }
   }
 
   void drain(String store) {

@@ -20,23 +20,25 @@ public record ShardState(
    * What a node has brought across the feed's last leap, and has on its disk.
    *
    * @param asOf the position of the plan that it goes by; 0 if it cannot say yet
-   * @param trail equal for copies that have seen the same lost writes; 0 if it has no copy
+   * @param trail equal for copies that have seen the same lost writes; 0 if it has none that can go
+   *     on
    * @param sound others can fetch it
    * @param chosen it descends from the plan's last choice
    * @param lostWrites how many records it has seen that the feed has lost
    */
   public record Claim(long asOf, long trail, boolean sound, boolean chosen, long lostWrites) {
-    public static final Claim UNKNOWN = none(0);
+    public static final Claim UNKNOWN = unusable(0, 0);
 
     /** The best is the greatest. */
     public static final Comparator<Claim> ORDER =
-        Comparator.comparing(Claim::sound)
-            .thenComparing(Claim::chosen)
+        Comparator.comparing(Claim::chosen)
             .thenComparingLong(Claim::lostWrites)
+            .thenComparing(Claim::sound)
             .thenComparingLong(Claim::trail);
 
-    public static Claim none(long asOf) {
-      return new Claim(asOf, 0, false, false, 0);
+    /** It has no copy, or one that has seen so many lost records and cannot be chosen. */
+    public static Claim unusable(long asOf, long lostWrites) {
+      return new Claim(asOf, 0, false, false, lostWrites);
     }
 
     private void write(WireWriter out) {

@@ -16,6 +16,7 @@ import org.nearwatch.core.plan.Losses;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.core.record.Terms;
 import org.nearwatch.storage.Pins;
 import org.nearwatch.storage.Stored;
 
@@ -46,12 +47,14 @@ public final class Contents {
   private Tail tail = newTail();
   private long posts;
   private long subscribes;
+  private long digest;
   private Losses losses = Losses.NONE;
 
   private Contents(int shard, Image image) {
     this.shard = shard;
     posts = image.posts();
     subscribes = image.subscribes();
+    digest = image.digest();
     superseded = new LongAVLTreeSet(image.superseded());
     runs.add(tail);
   }
@@ -75,11 +78,30 @@ public final class Contents {
         segment.states = States.unpack(part.packedStates());
         contents.runs.add(contents.runs.size() - 1, segment);
       }
+      if (image.digest() == 0) {
+        contents.recount();
+      }
     } catch (IOException e) {
       contents.close();
       throw e;
     }
     return contents;
+  }
+
+  private void recount() throws IOException {
+    posts = 0;
+    subscribes = 0;
+    LongSortedSet absent = new LongAVLTreeSet(superseded);
+    for (Run run : runs) {
+      for (int doc = 0; doc < run.size(); doc++) {
+        if (run.states.isLive(doc)) {
+          long position = run.position(doc);
+          count(run.kind(doc), position, 1);
+          absent.remove(position);
+        }
+      }
+    }
+    superseded.removeAll(absent);
   }
 
   public void close() {
@@ -109,7 +131,7 @@ public final class Contents {
   /** The same, but older posts with its id stay live. */
   public void addBeside(long position, byte[] record) {
     tail.add(position, record);
-    count(Records.kind(record, 0), 1);
+    count(Records.kind(record, 0), position, 1);
   }
 
   /** Removes the post at a position, if it is live. */
@@ -123,7 +145,7 @@ public final class Contents {
       if (doc >= 0 && run.states.isLive(doc) && run.kind(doc) == kind) {
         run.states.remove(doc);
         superseded.remove(position);
-        count(kind, -1);
+        count(kind, position, -1);
       }
     }
   }
@@ -140,7 +162,8 @@ public final class Contents {
     }
   }
 
-  private void count(byte kind, int change) {
+  private void count(byte kind, long position, int change) {
+    digest += change * Terms.mix(position);
     posts += kind == Records.POST ? change : 0;
     subscribes += kind == Records.POST ? 0 : change;
   }
@@ -246,6 +269,7 @@ public final class Contents {
   public final class Snapshot {
     private final long postsThen = posts;
     private final long subscribesThen = subscribes;
+    private final long digestThen = digest;
     private final long[] supersededThen = superseded.toLongArray();
     private final Rewrite segments = new Rewrite(List.copyOf(segments(runs)));
     private final Rewrite tails;
@@ -268,7 +292,7 @@ public final class Contents {
       if (tails.segment != null) {
         parts.add(new Image.Part(tails.segment.file, tails.carried.packed()));
       }
-      return new Image(postsThen, subscribesThen, supersededThen, List.copyOf(parts));
+      return new Image(postsThen, subscribesThen, supersededThen, List.copyOf(parts), digestThen);
     }
   }
 
@@ -354,6 +378,11 @@ public final class Contents {
       bytes += run instanceof Tail each ? each.bytes() : 0;
     }
     return bytes;
+  }
+
+  /** A hash of which positions are live, whatever the segments. */
+  public long digest() {
+    return digest;
   }
 
   public long posts() {

@@ -10,9 +10,11 @@ import org.nearwatch.core.wire.WireWriter;
  *
  * @param superseded the live posts whose id a later post has taken
  * @param parts the segments, oldest first
+ * @param digest see {@link Contents#digest}. It comes last, where 0.4.0 neither reads nor writes
+ *     it, and is 0 if it has to be worked out
  */
-public record Image(long posts, long subscribes, long[] superseded, List<Part> parts) {
-  public static final Image EMPTY = new Image(0, 0, new long[0], List.of());
+public record Image(long posts, long subscribes, long[] superseded, List<Part> parts, long digest) {
+  public static final Image EMPTY = new Image(0, 0, new long[0], List.of(), 0);
 
   /** A segment, and the states of its docs at two bits each. */
   public record Part(SegmentFile file, byte[] packedStates) {}
@@ -29,7 +31,8 @@ public record Image(long posts, long subscribes, long[] superseded, List<Part> p
         superseded,
         parts.stream()
             .map(part -> new Part(part.file.named(names.get()), part.packedStates))
-            .toList());
+            .toList(),
+        digest);
   }
 
   public void write(WireWriter out) {
@@ -38,6 +41,7 @@ public record Image(long posts, long subscribes, long[] superseded, List<Part> p
       out.string(part.file.name()).i64(part.file.salt()).varint(part.file.length());
       out.bytes(part.packedStates);
     }
+    out.i64(digest);
   }
 
   public static Image read(WireReader in) {
@@ -45,6 +49,7 @@ public record Image(long posts, long subscribes, long[] superseded, List<Part> p
         in.varlong(),
         in.varlong(),
         in.longs(),
-        in.list(_ -> new Part(new SegmentFile(in.string(), in.i64(), in.varlong()), in.bytes())));
+        in.list(_ -> new Part(new SegmentFile(in.string(), in.i64(), in.varlong()), in.bytes())),
+        in.hasMore() ? in.i64() : 0);
   }
 }

@@ -1,0 +1,90 @@
+package org.nearwatch.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nearwatch.testkit.SimDisk;
+
+/** A copy that has seen more is never dropped for, or replaced by, one that has seen less. */
+class FurthestCopyTest {
+  private final Rig rig = Rig.trimmed("a", "b");
+  private final Rig.LogImage behind = rig.imageOfLog();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeposedLeadersLastWritesAreLeftOut(boolean storeRestarts) {
+    goOnUnderAnotherLeader();
+    rig.log.addresses().forEach(node -> rig.world.node(node).kill());
+    if (storeRestarts) {
+      rig.restartOn("s1", rig.machine("s1").disk());
+    }
+    rig.start("s0");
+
+    rig.forceRecoveryFromDeposed(behind, 5);
+    LeapTest.checkEachAndGoOn(rig);
+  }
+
+  @Test
+  void aCopyThatWasNotHeardInTimeHoldsUpTheChoiceUntilTheRecoveryIsRepeated() {
+    goOnUnderAnotherLeader();
+    rig.log.addresses().forEach(node -> rig.world.node(node).kill());
+    rig.start("s0");
+    rig.world.network().cut(Rig.USER, rig.machine("s1").address());
+    rig.forceRecoveryFromDeposed(behind, 5);
+    rig.world.network().heal();
+    rig.world.runFor(30_000);
+    assertThat(rig.answers()).isFalse();
+    rig.awaitProblem("has seen another feed");
+
+    rig.stores.keySet().forEach(store -> rig.machine(store).kill());
+    rig.log.addresses().forEach(node -> rig.world.node(node).kill());
+    rig.restartOn("s0", new SimDisk());
+    rig.start("s1");
+    rig.forceRecoveryFromDeposed(behind, 5);
+    LeapTest.checkEachAndGoOn(rig);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.5, 1})
+  void damageDoesNotLetAStalerCopyWin(double where) {
+    LeapTest.leaveBehind(rig, "s0");
+    rig.machine("s1").kill();
+    SimDisk sound = rig.machine("s1").disk().copy();
+    rig.damage("s1", 0, where);
+    rig.start("s1");
+    rig.await("the damage", () -> rig.figure("s1", "shard_damages_total") > 0);
+
+    rig.forceRecoveryFrom(behind);
+    rig.start("s0");
+    rig.world.runFor(30_000);
+    var _ = rig.answers();
+    assertThat(rig.figure("s1", "copies_fetched_total")).isZero();
+
+    rig.restartOn("s1", sound);
+    LeapTest.checkEachAndGoOn(rig);
+  }
+
+  @Test
+  void aLateCopyWhoseFurtherRecordsChangedNothingNeedsNoOperator() {
+    rig.machine("s0").kill();
+    rig.pad();
+    rig.world.runFor(5000);
+    rig.machine("s1").kill();
+    rig.forceRecoveryFrom(behind);
+    rig.start("s0");
+    rig.await("an answer", rig::answers);
+
+    rig.start("s1");
+    LeapTest.checkEachAndGoOn(rig);
+  }
+
+  /** Only s1 sees it. */
+  private void goOnUnderAnotherLeader() {
+    rig.machine("s0").kill();
+    rig.world.node(rig.log.awaitReady().address()).kill();
+    rig.churn(60);
+    rig.world.runFor(5000);
+  }
+}
