@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -76,6 +77,7 @@ class DeposedLeaderTest {
     LogPoint end = files.mend(LogPoint.NONE, false).end();
     var data =
         StateMachineLogEntryProto.newBuilder()
+            .setClientId(ClientId.randomId().toByteString())
             .setLogData(ByteString.copyFrom(Samples.entryOf(Samples.post("unheard"))));
     var entry = LogEntryProto.newBuilder().setTerm(end.term() + 10).setIndex(end.index() + 1);
     files.append(List.of(entry.setStateMachineLogEntry(data).build()));

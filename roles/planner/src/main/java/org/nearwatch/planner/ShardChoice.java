@@ -14,8 +14,8 @@ import org.nearwatch.core.plan.Step;
 /**
  * Settles a shard after a leap, in two plan records. The first names the furthest copy, which the
  * other holders then fetch. The second says that they have it, and only then does any copy answer.
- * So nothing rests on a choice that one disk can take with it, and until the second record another
- * copy can be chosen at no cost. See journal/store-after-a-leap.md.
+ * So nothing rests on a choice that one disk can take with it, and until the second record a
+ * further copy can be chosen at no cost. See journal/store-after-a-leap.md.
  */
 final class ShardChoice {
   private ShardChoice() {}
@@ -35,8 +35,9 @@ final class ShardChoice {
     }
     Claim best =
         claims.values().stream().filter(each -> each.trail() != 0).max(Claim.ORDER).orElse(null);
-    // One that has seen more may yet be mended, and only an operator may give it up.
+    // One that has seen more may yet return or be mended, and only an operator may give it up.
     if (best == null
+        || !copies.missedKeepers(shard).isEmpty()
         || claims.values().stream()
             .anyMatch(each -> each.trail() == 0 && each.lostWrites() > best.lostWrites())) {
       return Optional.empty();

@@ -216,9 +216,12 @@ final class ShardCopy {
     return seen().exceeds(theirs.seen(), plan.losses());
   }
 
-  /** Whether one that is made from a whole feed may, which would have none of the lost writes. */
-  boolean wouldTakeTheFeed() {
-    return (isSettled() ? choice().lostWrites() == 0 : !isPassedOver())
+  /**
+   * Whether one that is made from a whole feed may, which would have none of the lost writes. A
+   * forced recovery gives those up if no copy has them, and a restore does not.
+   */
+  boolean wouldTakeTheFeed(boolean isRestored) {
+    return (isSettled() || isRestored ? choice().lostWrites() == 0 : !isPassedOver())
         && losesNothingTo(Seen.NOTHING);
   }
 
@@ -238,7 +241,8 @@ final class ShardCopy {
         plan.position(),
         trail.nameBy(plan.position()),
         !isUnsound(open),
-        trail.follows(choice()),
+        // Until the first leap is settled, no answer has rested on any choice.
+        trail.follows(choice()) || plan.losses().gaps().size() == 1,
         lostWrites);
   }
 

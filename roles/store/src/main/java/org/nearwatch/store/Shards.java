@@ -25,6 +25,7 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Shard;
+import org.nearwatch.feed.ClusterKey;
 import org.nearwatch.replica.Download;
 import org.nearwatch.replica.Fetcher;
 import org.nearwatch.replica.Handover;
@@ -55,6 +56,7 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
   private final SortedSet<Integer> sourceless = new TreeSet<>();
 
   private Plan plan = Plan.EMPTY;
+  private long restoredAt;
 
   /** It keeps the map of copies up to date, and runs {@code progress} when one has moved on. */
   Shards(
@@ -81,8 +83,9 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
   }
 
   /** Takes a plan that has a store. */
-  void onPlan(Plan latest) {
+  void onPlan(Plan latest, ClusterKey cluster) {
     plan = latest;
+    restoredAt = cluster.restoredAt();
     for (Shard shard : plan.shards()) {
       ShardCopy copy =
           copies.computeIfAbsent(
@@ -178,7 +181,9 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
     if (oldest.isEmpty() || !copy(shard).needsReplacing()) {
       return;
     }
-    if (oldest.getAsLong() > 0 || !copy(shard).wouldTakeTheFeed() || !origin.hadStore(plan)) {
+    if (oldest.getAsLong() > 0
+        || !copy(shard).wouldTakeTheFeed(restoredAt >= plan.losses().leaptTo())
+        || !origin.hadStore(plan)) {
       sourceless.add(shard);
     } else if (!copy(shard).hasUnknownPromise()) {
       copy(shard).begin(ShardCheckpoint.atStart(shard), Contents.empty(shard));

@@ -101,7 +101,7 @@ public final class StoreNode implements Node {
     found.folders().follow(plan.losses(), key.restoredAt());
     if (plan.hasStore()) {
       parts = parts == null ? new Parts(follower, found) : parts;
-      parts.shards.onPlan(plan);
+      parts.shards.onPlan(plan, key);
     }
   }
 

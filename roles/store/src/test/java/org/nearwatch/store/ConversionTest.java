@@ -76,7 +76,7 @@ class ConversionTest {
               rig.rollBackTo(backup);
               rig.machine("s0").replaceDisk(first);
               rig.machine("s1").replaceDisk(second);
-              rig.truth.live.putAll(old.truth.live);
+              rig.truth.inherit(old.truth);
             },
             "a",
             "b");

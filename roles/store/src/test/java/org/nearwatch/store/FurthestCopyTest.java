@@ -2,6 +2,7 @@ package org.nearwatch.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -78,6 +79,46 @@ class FurthestCopyTest {
 
     rig.start("s1");
     LeapTest.checkEachAndGoOn(rig);
+  }
+
+  @Test
+  void aFullDiskDoesNotLetAStalerCopyWin() {
+    LeapTest.leaveBehind(rig, "s0");
+    SimDisk disk = rig.machine("s1").disk();
+    disk.setCapacityBytes(disk.usedBytes());
+    rig.forceRecoveryFrom(behind);
+    rig.start("s0");
+    rig.world.runFor(30_000);
+    assertThat(rig.answers()).isFalse();
+
+    disk.setCapacityBytes(SimDisk.AMPLE_BYTES);
+    LeapTest.checkEachAndGoOn(rig);
+  }
+
+  @Test
+  void aRestoreWaitsForTheCopiesThatHaveWhatAnEarlierRecoveryKept() throws IOException {
+    Rig old = new Rig(1, "a", "b");
+    old.await("a plan", () -> old.plan().hasStore());
+    // While a holder has no checkpoint, the log keeps its whole feed.
+    old.machine("s1").kill();
+    Rig.LogImage early = old.imageOfLog();
+    old.churn(60);
+    old.world.runFor(10_000);
+    old.forceRecoveryFrom(early);
+    old.await("an answer", old::answers);
+    old.end = old.plan().position();
+    Rig.LogImage backup = old.backUpLog();
+    SimDisk restored = old.machine("s0").disk().copy();
+    restored.list().stream().filter(name -> !Shelf.isState(name)).forEach(restored::delete);
+
+    Rig fresh = new Rig(2, each -> each.rollBackTo(backup), "a", "b");
+    fresh.machine("s0").kill();
+    fresh.truth.inherit(old.truth);
+    fresh.world.runFor(40_000);
+    assertThat(fresh.answers()).isFalse();
+    fresh.restartOn("s0", restored);
+    fresh.churn(3);
+    LeapTest.checkEachAndGoOn(fresh);
   }
 
   /** Only s1 sees it. */

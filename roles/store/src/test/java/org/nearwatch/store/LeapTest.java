@@ -114,9 +114,11 @@ class LeapTest {
 
     rig.machine("s2").kill();
     rig.world.network().heal();
+    rig.world.runFor(30_000);
+    assertThat(rig.answers()).isFalse();
+    rig.awaitProblem("the furthest may be on s2");
 
     expect(rig, second);
-    rig.await("an answer", rig::answers);
     rig.restartOn("s2", new SimDisk());
     checkEachAndGoOn(rig);
   }

@@ -75,6 +75,12 @@ final class Truth {
     this.random = random;
   }
 
+  /** Goes on from another's posts, with ids that those do not have. */
+  void inherit(Truth other) {
+    live.putAll(other.live);
+    ids = other.ids;
+  }
+
   /** A post that no store would sweep. */
   Draft lasting() {
     Draft any = draft();

@@ -298,6 +298,16 @@ public final class Health {
   }
 
   private String awaited(ShardCopies copies, List<Shard> unsettled) {
+    List<String> down =
+        unsettled.stream()
+            .flatMap(each -> copies.missedKeepers(each).stream())
+            .filter(store -> !roster.isUp(store))
+            .distinct()
+            .toList();
+    if (!down.isEmpty()) {
+      return "the furthest may be on %s: start them, on empty folders if their disks are lost"
+          .formatted(listed(down));
+    }
     List<String> silent =
         plan.withRole(Role.STORE).stream()
             .map(Member::name)

@@ -2,11 +2,13 @@ package org.nearwatch.core.plan;
 
 import static java.util.stream.Collectors.joining;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Domain;
+import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.cluster.ShardState;
@@ -77,6 +79,25 @@ public record ShardCopies(Plan plan, Roster roster) {
             .map(ShardState::claim)
             .findAny()
             .orElse(null);
+  }
+
+  /**
+   * The silent store nodes that may have the copy which the plan has chosen, if no other has as
+   * many lost writes. They are waited for even if they are dead. Only a forced recovery since that
+   * choice excuses them.
+   */
+  public List<String> missedKeepers(Shard shard) {
+    long offered = 0;
+    List<String> silent = new ArrayList<>();
+    for (NodeSpec store : plan.nodes(Role.STORE)) {
+      ShardState.Claim claim = claim(shard, store.name());
+      if (claim != null) {
+        offered = Math.max(offered, claim.lostWrites());
+      } else if (shard.choice().at() >= plan.losses().leaptTo()) {
+        silent.add(store.name());
+      }
+    }
+    return offered < shard.choice().lostWrites() ? silent : List.of();
   }
 
   /** Whether copies on these nodes are as many, and as far apart, as they should be. */
