@@ -174,7 +174,7 @@ final class ShardCopy {
     ShardCheckpoint durable = shelf.durable();
     return open != null
         ? new Seen(position, trail)
-        : durable == null || durable.isOfAnotherFounding(plan.losses())
+        : (durable == null || durable.isOfAnotherFounding(plan.losses()))
             ? Seen.NOTHING
             : durable.seen();
   }

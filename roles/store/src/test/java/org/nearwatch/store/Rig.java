@@ -185,7 +185,7 @@ final class Rig {
 
   /** The log's disks as a restore of a backup would make them. */
   LogImage backUpLog() throws IOException {
-    Env env = world.node(new Address("backup", (int) end)).boot();
+    Env env = world.node(new Address("backup-" + end, 1)).boot();
     FeedBackup backup = new FeedBackup(env, log.addresses());
     while (backup.extent() == null || backup.extent().end() < end) {
       boolean[] done = {false};
