@@ -221,7 +221,7 @@ final class ShardCopy {
    * forced recovery gives those up if no copy has them, and a restore does not.
    */
   boolean wouldTakeTheFeed(boolean isRestored) {
-    return (isSettled() || isRestored ? choice().lostWrites() == 0 : !isPassedOver())
+    return ((isSettled() || isRestored) ? choice().lostWrites() == 0 : !isPassedOver())
         && losesNothingTo(Seen.NOTHING);
   }
 
