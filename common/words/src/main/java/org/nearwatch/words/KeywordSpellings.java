@@ -31,6 +31,12 @@ public final class KeywordSpellings {
   private static final Pattern NUMBER_WITH_MARK =
       Pattern.compile("(?<![^ ])\\d++(?:[.,]\\d++)++(?![^ ])");
 
+  /**
+   * The signs of "visualc++". Only a word that lost its hyphen has them: a typed one drops them.
+   */
+  private static final Pattern SIGNS_ON_A_WORD =
+      Pattern.compile("(?i)(?<=\\p{L}[a-z])(?:\\+\\+++|[+#](?![a-z]))");
+
   /** A serial number, a hash or a slug. People copy it, so it needs no other spacing. */
   private static final Pattern CODE =
       Pattern.compile(
@@ -62,7 +68,9 @@ public final class KeywordSpellings {
       }
       addSpellings(reading);
     }
-    if (spellings.size() > MOST) {
+    if (spellings.size() <= MOST) {
+      addSigns(keyword);
+    } else {
       spellRoundCodes(keyword);
     }
     if (spellings.size() > MOST) {
@@ -101,6 +109,21 @@ public final class KeywordSpellings {
     words.clear();
     words.addField(text);
     return words.readingsOfKeyword();
+  }
+
+  /** Lets "visualc++" and "visual-c++" find each other, as far as there is room. */
+  private void addSigns(String keyword) {
+    if (keyword.indexOf('+') < 0 && keyword.indexOf('#') < 0) {
+      return;
+    }
+    for (Matcher signs = SIGNS_ON_A_WORD.matcher(keyword); signs.find(); ) {
+      String before = PlainSpelling.of(Words.of(keyword.substring(0, signs.start())));
+      String word = Pattern.quote(before.substring(before.lastIndexOf(' ') + 1));
+      String added = signs.group();
+      addOthers(Pattern.compile(word + "(?![^ ])"), found -> found + added);
+    }
+    addOthers(SIGNS_ON_A_WORD, _ -> "");
+    spellings.subList(Math.min(MOST, spellings.size()), spellings.size()).clear();
   }
 
   /** Each code has all its joints open or all closed, and the words between have every spelling. */

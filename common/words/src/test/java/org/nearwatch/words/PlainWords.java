@@ -24,6 +24,7 @@ final class PlainWords {
       Pattern.compile(
           "(?<!')[a-z](?:&(?=[a-z])%1$s|\\+\\+++|[+#](?![a-z]))|%1$s(?:(?<=[a-z])&[a-z](?![\\p{L}\\d]))?"
               .formatted(RUN));
+  private static final String SIGNS = "(?:\\+\\+++|[+#](?![a-z]))";
   private static final Pattern PIECE = Pattern.compile("[\\d.,]++|[^\\d.,]++");
   private static final String DECIMAL = "(?:(?:\\d+|\\d{1,3}(?:\\.\\d{3})+),\\d\\d?|0,\\d+)";
   private static final String THOUSANDS =
@@ -36,7 +37,7 @@ final class PlainWords {
   static boolean finds(String keyword, String text) {
     Set<String> wanted = new HashSet<>();
     for (String one : withInitials(fold(spellSigns(keyword)))) {
-      readings(one).forEach(reading -> wanted.addAll(spellings(reading.replace("!", ""))));
+      readings(one).forEach(reading -> wanted.addAll(spellings(reading.replace("!", ""), one)));
     }
     Set<String> texts = withInitials(fold(spellSigns(text)));
     texts.add(fold(text));
@@ -208,14 +209,20 @@ final class PlainWords {
   }
 
   /** A keyword's letter between numbers is on or off the second, and a number has either mark. */
-  private static Set<String> spellings(String reading) {
+  private static Set<String> spellings(String reading, String keyword) {
     List<String> words =
         List.of(reading.replaceAll("(?<=\\d [a-wyz])(?=\\d)", " ").strip().split(" "));
     Set<String> spellings = Set.of("");
     for (int i = 0; i < words.size(); i++) {
       String word = words.get(i);
       List<String> ways = new ArrayList<>(List.of(" " + word));
-      if (word.matches("\\d.*")) {
+      if (word.matches(".*\\p{L}[a-z][+#]*")) {
+        ways.add(" " + word.replaceAll("[+#]+$", ""));
+        Pattern.compile(Pattern.quote(word) + "(?<![+#])" + SIGNS)
+            .matcher(keyword)
+            .results()
+            .forEach(signed -> ways.add(" " + signed.group()));
+      } else if (word.matches("\\d.*")) {
         String other = word.replace('.', ';').replace(',', '.').replace(';', ',');
         if (number(other, "", false).equals(other)) {
           ways.add(" " + other);

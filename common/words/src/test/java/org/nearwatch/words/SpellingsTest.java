@@ -51,6 +51,8 @@ class SpellingsTest {
           tshirt        | Blue T-shirt
           t-shirt       | Blue tshirt
           t-shirt       | Blue t shirt
+          visualc++ 6   | Visual-C++ 6
+          visual-c#     | VisualC# book
           hifi          | Hi‑Fi tower
           red ebike     | a red e-bike
           escooter      | E-Scooter-Akku
