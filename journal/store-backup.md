@@ -46,7 +46,7 @@ The other side is that a subscription which passed the post over may now match, 
 | Keep the matchers' results, and rebuild nothing | The result would change at the first fill or rebuild instead |
 | **Split again, ask the new store for every result, amend the posts that differ, and repeat** | Kept. It knows nothing of how rules differ, so it holds for later ones too, and it checks the whole conversion |
 
-An amended post has its typed words, with bars on the keywords that must not find it, and a field for each holder. The term by which it truly came to a holder is never barred, since no subscription can gain by that, so the rounds end.
+(The form of an amendment has [changed since](bug-old-spellings.md).) An amended post has its typed words, with bars on the keywords that must not find it, and a field for each holder. The term by which it truly came to a holder is never barred, since no subscription can gain by that, so the rounds end.
 `all` and `none` could defeat this argument once rules change under them. `restore` then refuses, and names the subscription.
 
 | Backup of 0.3.0 | Subscriptions | Posts in results | Amended | Time |

@@ -31,6 +31,19 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>org.nearwatch</groupId>
+      <artifactId>nearwatch-testkit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+      <!-- Only for @KnownBug. These tests share no code with the nodes. -->
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka_2.13</artifactId>
       <version>${kafka.version}</version>

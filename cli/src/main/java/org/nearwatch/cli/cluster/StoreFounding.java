@@ -7,7 +7,6 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,12 +16,12 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SortedSet;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Reach;
 import org.nearwatch.core.record.Records;
-import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.engine.SubscriptionView;
 import org.nearwatch.gateway.json.Resplitter;
@@ -40,8 +39,8 @@ import org.nearwatch.store.index.View;
 
 /**
  * Makes a store of a backup that has none. It gets the subscriptions, and the posts that are in
- * their results. All groups will be rebuilt from it, so it is asked for every result first. The
- * posts of any that differs get an {@link Amendment}, and it is made again. See
+ * their results. Both are split by today's rules. All groups will be rebuilt from it, so it is
+ * asked for every result first. Any that differs gets {@link Amendments}, and it is made again. See
  * journal/store-backup.md.
  */
 final class StoreFounding {
@@ -60,7 +59,7 @@ final class StoreFounding {
   }
 
   /** The posts that a subscription holds, and the question that should give just those. */
-  private record Result(Question question, long[] posts) {}
+  private record Result(Question question, long[] posts, long kind) {}
 
   private record Head(Stored stored, Source source) {}
 
@@ -75,7 +74,7 @@ final class StoreFounding {
   /** Those of them that some group's files lack. */
   private final List<Stored> recent = new ArrayList<>();
 
-  private final Map<Long, Amendment> amendments = new HashMap<>();
+  private final Amendments amendments = new Amendments();
   private final Resplitter resplitter = new Resplitter();
   private final List<ShardDraft> shards = new ArrayList<>();
   private long subscriptions;
@@ -124,7 +123,7 @@ final class StoreFounding {
         amendedMore = false;
         long differing = check();
         if (differing == 0) {
-          return new Tally(subscriptions, posts, amendments.size());
+          return new Tally(subscriptions, posts, amendments.posts());
         } else if (!amendedMore) {
           throw new IOException(
               ("nothing was restored, since a store would change the result of the subscription"
@@ -159,7 +158,7 @@ final class StoreFounding {
       if (Records.kind(copies.getFirst(), 0) == Records.SUBSCRIBE) {
         addSubscribe(position, copies.getFirst());
       } else {
-        addPost(position, copies);
+        addPost(position, copies.getFirst());
       }
     }
     for (ShardDraft shard : shards) {
@@ -175,7 +174,10 @@ final class StoreFounding {
   }
 
   private void addSubscribe(long position, byte[] subscribe) throws IOException {
-    shardOfSubscribe(position).add(position, SubscribeFacts.withSpares(subscribe));
+    shardOfSubscribe(position)
+        .add(
+            position,
+            amendments.ofSubscribe(position, subscribe, resplitter.spellingsOf(subscribe)));
     subscriptions++;
   }
 
@@ -183,21 +185,16 @@ final class StoreFounding {
     return shards.get(Sharding.ofSubscribe(position, shardCount));
   }
 
-  private void addPost(long position, List<byte[]> copies) throws IOException {
-    resplitter.read(copies.getFirst());
-    Amendment amendment = amendments.get(position);
-    byte[] words =
-        amendment == null
-            ? resplitter.allWords()
-            : amendment.words(resplitter.typedWords(), copies);
+  private void addPost(long position, byte[] old) throws IOException {
+    resplitter.read(old);
+    byte[] words = amendments.ofPost(position, resplitter.allWords());
     long expiry =
         firstExpiryMillis == PostFacts.NEVER
             ? PostFacts.NEVER
             : firstExpiryMillis + posts / EXPIRIES_A_MILLI;
     byte[] post =
         resplitter.record(
-            words,
-            new PostFacts(false, expiry, "", PostFacts.of(copies.getFirst(), 0).attributes()));
+            words, new PostFacts(false, expiry, "", PostFacts.of(old, 0).attributes()));
     shards
         .get(Sharding.ofPost(Records.id(post, 0, post.length), position, shardCount))
         .add(position, post);
@@ -233,7 +230,11 @@ final class StoreFounding {
       byte[] subscribe =
           Objects.requireNonNull(
               shardOfSubscribe(view.position()).contents().body(view.position()));
-      return new Result(new Question(subscribe, view.position(), reach, Question.MAX_COUNT), held);
+      int[] oldTerms = IntStream.range(0, view.termCount()).map(view::term).sorted().toArray();
+      return new Result(
+          new Question(subscribe, view.position(), reach, Question.MAX_COUNT),
+          held,
+          Amendments.kindOf(oldTerms, subscribe));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -254,23 +255,20 @@ final class StoreFounding {
   }
 
   private boolean agrees(Result result, List<StoredMatch> found) {
-    byte[] subscribe = result.question().subscribe();
+    long subscription = result.question().after();
     LongSet unfound = new LongOpenHashSet(result.posts());
     int strangers = 0;
     for (StoredMatch match : found) {
       if (!unfound.remove(match.position())) {
         strangers++;
-        amendedMore |= amendment(match.position()).forbid(subscribe);
+        amendedMore |= amendments.forbid(subscription, result.kind(), match.position());
       }
     }
     // Otherwise the strangers may have crowded them out of the answer.
     if (found.size() < Question.MAX_COUNT) {
-      unfound.forEach((long post) -> amendedMore |= amendment(post).require(subscribe));
+      unfound.forEach(
+          (long post) -> amendedMore |= amendments.require(subscription, result.kind(), post));
     }
     return strangers == 0 && unfound.isEmpty();
-  }
-
-  private Amendment amendment(long post) {
-    return amendments.computeIfAbsent(post, _ -> new Amendment());
   }
 }

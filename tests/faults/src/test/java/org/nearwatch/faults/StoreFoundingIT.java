@@ -6,19 +6,27 @@ import static org.nearwatch.faults.Programs.nearwatch;
 import static org.nearwatch.faults.Programs.run;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.faults.record.ApiJson;
+import org.nearwatch.testkit.KnownBug;
 
 /** The backups of releases that had no store, restored onto store nodes. */
 class StoreFoundingIT {
+  /** Keywords of the fixture on words, each with a text of it that only later releases find. */
+  private static final Map<String, String> SPELLINGS =
+      Map.of("1.9 tdi", "1,9 TDI", "at & t", "AT&T", "50 m²", "50m2");
+
   @ParameterizedTest
   @ValueSource(strings = {"0.2.0", "0.3.0"})
   void noResultChangesAndItsPostsCanLeave(String release) throws Exception {
@@ -60,9 +68,67 @@ class StoreFoundingIT {
           before.stream().flatMap(each -> each.findValuesAsText("id").stream()).distinct().toList();
       assertThat(cluster.insist("GET", "/v1/posts/twice", "").path("text").asText())
           .isEqualTo("second unicycle");
+      assertNewSearchesFindOldPosts(cluster);
       var ledger = new Ledger();
       ledger.write(cluster, ids.stream().map(new Phrases("gone")::withdrawal).toList());
       assertThat(matches(cluster, results, ledger.position())).allMatch(JsonNode::isEmpty);
+      assertOldSearchesFindWhatNewOnesDo(cluster, dir);
+    }
+  }
+
+  @Test
+  @KnownBug(
+      value = "without a new store, a subscription keeps the spellings of its release",
+      failsWith = "the keywords of old searches that differ from new ones")
+  void withoutAStoreOldSearchesGetTodaysSpellingsToo() throws Exception {
+    Path dir = unpack("backup-words-0.3.0");
+    Files.writeString(
+        dir.resolve(StoredClusterIT.DESCRIPTION), Cluster.description(Cluster.PORT, ""));
+    run(nearwatch(restore(dir)));
+    try (var cluster = start(dir)) {
+      assertOldSearchesFindWhatNewOnesDo(cluster, dir);
+    }
+  }
+
+  /** Release 0.3.0 missed each of these texts. It is posted where its search is pinned. */
+  private static void assertOldSearchesFindWhatNewOnesDo(Cluster cluster, Path dir)
+      throws Exception {
+    List<String> missing = new ArrayList<>(SPELLINGS.keySet());
+    for (JsonNode search : results(dir)) {
+      String keyword = search.at("/keywords/0").asText();
+      if (SPELLINGS.containsKey(keyword)) {
+        ObjectNode post =
+            search
+                .<ObjectNode>deepCopy()
+                .retain("lat", "lon")
+                .put("id", keyword)
+                .put("text", SPELLINGS.get(keyword));
+        long position =
+            cluster.insist("POST", "/v1/posts", post.toString()).path("position").asLong();
+        if (matches(cluster, List.of(search), position)
+            .getFirst()
+            .findValuesAsText("id")
+            .contains(keyword)) {
+          missing.remove(keyword);
+        }
+      }
+    }
+    assertThat(missing).as("the keywords of old searches that differ from new ones").isEmpty();
+  }
+
+  /** The old searches for these keywords passed those posts over, and still must. */
+  private static void assertNewSearchesFindOldPosts(Cluster cluster) throws Exception {
+    for (var each : SPELLINGS.entrySet()) {
+      String search =
+          "{\"lat\":52,\"lon\":12,\"k\":20,\"existing\":true,\"keywords\":[\"%s\"]}"
+              .formatted(each.getKey());
+      JsonNode made = cluster.insist("POST", "/v1/subscriptions", search);
+      assertThat(
+              matches(cluster, List.of(made), made.path("position").asLong())
+                  .getFirst()
+                  .findValuesAsText("text"))
+          .as(each.getKey())
+          .anyMatch(text -> text.endsWith(each.getValue()));
     }
   }
 

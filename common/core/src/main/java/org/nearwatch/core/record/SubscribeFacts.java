@@ -37,8 +37,12 @@ public record SubscribeFacts(
     return Math.min(MAX_PLACES - Records.MAX_K, (int) Math.round(2 * Math.sqrt(k)) + 4);
   }
 
-  /** A subscribe of a feed with no store, as a feed with one would have it. */
-  public static byte[] withSpares(byte[] subscribe) {
+  /**
+   * A subscribe of a feed with no store, as a feed with one would have it.
+   *
+   * @param words in place of its own, of which so many fields spell its {@code keywords}
+   */
+  public static byte[] withSpares(byte[] subscribe, byte[] words, int keywords) {
     SubscribeFacts old = of(subscribe, 0);
     SubscriptionKey key = Records.key(subscribe, 0, 0);
     int k = Records.k(subscribe, 0);
@@ -47,10 +51,9 @@ public record SubscribeFacts(
             key.latE7(),
             key.lonE7(),
             k,
-            Arrays.copyOfRange(
-                subscribe, Records.wordsFrom(subscribe, 0), Records.wordsTo(subscribe, 0)),
+            words,
             new SubscribeFacts(
-                sparesFor(k), false, old.cap, old.keywords, old.all, old.owner, old.where),
+                sparesFor(k), false, old.cap, keywords, old.all, old.owner, old.where),
             Arrays.copyOfRange(subscribe, Records.bodyFrom(subscribe, 0), subscribe.length));
     Records.stamp(spared, 0, key.anchor(), key.lane(), Records.group(subscribe, 0));
     return spared;

@@ -3,7 +3,6 @@ package org.nearwatch.core.record;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.BitSet;
-import java.util.StringJoiner;
 
 /**
  * Folded words and their hashes.
@@ -107,15 +106,6 @@ public final class Terms {
     long bits = (value ^ (value >>> 30)) * 0xbf58476d1ce4e5b9L;
     bits = (bits ^ (bits >>> 27)) * 0x94d049bb133111ebL;
     return bits ^ (bits >>> 31);
-  }
-
-  /** What follows a post's words to bar those with these numbers, which rise from 0. */
-  public static String fieldOfBars(int[] words) {
-    StringJoiner field = new StringJoiner(",", "" + (char) FIELD_GAP, "" + (char) BARS_END);
-    for (int i = 0; i < words.length; i++) {
-      field.add(Integer.toString(words[i] - (i == 0 ? 0 : words[i - 1])));
-    }
-    return field.setEmptyValue("").toString();
   }
 
   /** Sets those of the first so many words that a field of bars names. */

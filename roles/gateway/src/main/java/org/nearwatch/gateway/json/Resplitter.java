@@ -1,23 +1,29 @@
 package org.nearwatch.gateway.json;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
+import java.util.stream.Stream;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.words.KeywordSpellings;
 import org.nearwatch.words.Spellings;
 import org.nearwatch.words.Words;
 
 /**
- * Splits a stored post's text and keywords again, by this release's rules. Reusable, and confined
- * to one thread.
+ * Splits the text and keywords of a stored write again, by this release's rules. Reusable, and
+ * confined to one thread.
  */
 public final class Resplitter {
   private final Words words = new Words();
   private final Words keywordWords = new Words();
   private final Spellings spellings = new Spellings();
+  private final KeywordSpellings sought = new KeywordSpellings();
   private final JsonOut name = new JsonOut();
   private final JsonOut text = new JsonOut();
   private final JsonOut keywords = new JsonOut();
@@ -26,6 +32,33 @@ public final class Resplitter {
   private final JsonFactory json = new JsonFactory();
   private final WireWriter scratch = new WireWriter();
   private byte[] post = {};
+
+  /**
+   * The spellings that a subscribe's keywords would get today. If one would be refused, it keeps
+   * its old spellings too, since nothing says which of them are that keyword's.
+   */
+  public byte[] spellingsOf(byte[] subscribe) throws IOException {
+    var body = new RecordBody(subscribe, 0, subscribe.length);
+    boolean keepsOld = false;
+    sought.clear();
+    try (JsonParser parser =
+        json.createParser(body.keywords.appendTo(strings.clear().raw('[')).raw(']').toString())) {
+      parser.nextToken();
+      while (parser.nextToken() == JsonToken.VALUE_STRING) {
+        keepsOld |= sought.add(parser.getText()) != null;
+      }
+    }
+    if (!keepsOld) {
+      return sought.toBytes();
+    }
+    int from = Records.wordsFrom(subscribe, 0);
+    String old = new String(subscribe, from, Records.keywordsTo(subscribe, 0) - from, UTF_8);
+    return Stream.concat(old.lines(), new String(sought.toBytes(), UTF_8).lines())
+        .distinct()
+        .limit(Records.MAX_SPELLINGS)
+        .collect(joining("\n"))
+        .getBytes(UTF_8);
+  }
 
   /** Takes up a post, which needs no more of its words than its body uses. */
   public void read(byte[] record) throws IOException {
@@ -48,16 +81,11 @@ public final class Resplitter {
     words.addAll(keywordWords);
   }
 
-  /** Its words as they were typed. */
-  public byte[] typedWords() {
-    return words.toBytes();
-  }
-
   /** The words of a new post like it, or the typed ones if that would be refused as too long. */
   public byte[] allWords() {
     byte[] respelled = spellings.ofPost(words);
     return respelled == null || respelled.length > Records.MAX_LONG_WORDS_BYTES
-        ? typedWords()
+        ? words.toBytes()
         : respelled;
   }
 

@@ -1,0 +1,33 @@
+# Old subscriptions and posts kept their release's spellings
+
+**Found by** reading the manual, which stated it as a limit.
+
+**How it showed.** A subscription to `1.9 tdi` that 0.3.0 had stored went on missing "1,9 TDI", also after its cluster was given a store. And an old post that the conversion had amended could not be found by new searches, in the very spellings that the new rules had gained.
+
+**Cause.** The conversion copied subscribes as they were. To keep results unchanged, it barred keywords on a post, which hid the post from every search with them.
+
+**Fix, for a conversion.** Subscribes are split again too, and every post gets all of today's words. "No result changes" then seems to conflict with "nothing is missed": an old search must not gain a post that a new search with the same keyword must find.
+
+| option | verdict |
+|---|---|
+| Let results gain and lose by today's rules | Simplest, but it breaks a promise of the restore |
+| Split subscribes again, and bar as before | Far more posts would be barred. One old `iphone13` would hide "iPhone 13" from every new `iphone` |
+| **Mark the pair** | Kept. The post gets a word that nobody can type, and the subscription has it in `none`, or as a keyword. It needs no format, so any node of 0.4.0 judges such records alike |
+
+Subscriptions that had the same words share a mark, so that a post needs few. One with a keyword that is now refused keeps its old spellings beside the new.
+Each round of the conversion finds 1,024 passed-over posts for each shard and subscription, so one that passed over many more takes more rounds.
+
+**Tests.** `AmendmentsTest` and `StoreFoundingIT.postsKeepTheirMatchesUnderNewerRulesAndBesideOthersWithTheirId`.
+
+**Cost.** An amended subscription has a filter. The conversion was not timed again.
+
+## Still open: an upgrade in place
+
+It concerns subscriptions from before 0.4.0, in a cluster that has no store or got one from 0.4.0. `StoreFoundingIT.withoutAStoreOldSearchesGetTodaysSpellingsToo` shows it. These were weighed against the code, and none was built.
+
+| option | obstacle |
+|---|---|
+| A matcher respells what it loads | A group's copies load at different positions, and would differ from there on |
+| Every copy respells at `finalize` | An engine has only the old words, which have lost the hyphens, `&` and fractions. The typed keywords are on disk, and a step of the feed cannot wait for a disk |
+| New posts carry the old spellings too | Each post would grow for good, and the old `½ zoll` is just `zoll` |
+| A record that gives one subscription new words | Sound, and the way to go. Routers must keep the old terms' boxes for copies that replay, an engine must end its batch at the record, and a give-up's remnant may not be rewound past it. Something must also read every subscribe to find the old ones |
