@@ -41,3 +41,13 @@ It is a folder with an entry for each load, and not one file, so that a load tha
 
 `NightsTest` runs seeded weeks of sales, damaged exports, bad rows and outages, for both procedures. After each night no listing that is for sale is gone and no unchanged one has alerted, and after each good one the live posts equal the export.
 Its exports prove that they are whole, since for others the property is false. Its cluster is a map that checks and compares posts with the gateway's code.
+
+261 variants of four files of listings, saved as people and spreadsheets save them, were run as dry loads. None was misread. An array below a comment was refused for the wrong cause, which is mended.
+
+## Damage that leaves a sound file
+
+Three kinds cannot be found, since each gives the very bytes of another file that somebody could mean. `1,2,Sizes` above `38,40,42` is a table of two rows. `13.4,52.5` is a place in the Arabian Sea.
+A pipe that breaks between rows is a shorter export, unless `--rows` says otherwise.
+
+A dry run used to stop remembering ids after 1.5 million, and then passed repeats that the cluster would refuse. It now remembers as many as its heap allows, and past that fails and says so
+(`FileImportTest.aDryRunWithNoRoomForAnotherIdFailsAndDoesNotPassItsRepeat`).

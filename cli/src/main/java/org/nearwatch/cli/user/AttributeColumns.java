@@ -44,7 +44,7 @@ final class AttributeColumns {
       Pattern.compile(
           "(?iu)(?:.*(?:price|preis|prix|precio|prezzo|preço|prijs|цена|价格|価格)"
               + "|(?:.*[ _.-])?(?:cost|amount|rent|salary|miete|pris|cena))"
-              + "(?:[ _.-]?(?:amount|value|cents|net|gross|usd|eur|gbp))?");
+              + "(?:[ _.-]?(?:amount|value|cents|net|gross|usd|eur|gbp|\\p{Sc}|\\(.*\\)))?");
 
   /** Whoever filters on these expects a number, a truth value, or one of several values. */
   private static final Pattern SEEMS_OTHER =
@@ -84,6 +84,10 @@ final class AttributeColumns {
     Attribute chosen = byColumn.get(ColumnMapping.plain(column));
     String name = chosen == null ? column : chosen.name();
     String text = Typed.trim(cell.text());
+    if (Missing.isError(text) && chosen != null && chosen.type() != Type.TEXT) {
+      throw new IllegalArgumentException(
+          "%s is \"%s\", an error of the program that made the file".formatted(name, text));
+    }
     switch (chosen == null ? Type.MEMBERS : chosen.type()) {
       case MEMBERS -> addMembers(attributes, JsonSyntax.members(cell.object(column)));
       case TEXT -> set(attributes, name, TextNode.valueOf(Typed.trim(cell.single(column))));

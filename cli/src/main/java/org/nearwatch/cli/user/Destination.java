@@ -5,11 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.client.Claim;
 import org.nearwatch.client.Json;
 import org.nearwatch.client.Match;
 import org.nearwatch.client.Nearwatch;
@@ -32,13 +35,32 @@ interface Destination {
 
   Instant time() throws InterruptedException;
 
-  record Cluster(Nearwatch client) implements Destination {
+  /**
+   * Makes its puts and withdrawals fail once anybody claims the source again. Says whether the
+   * cluster can see to that.
+   */
+  boolean claim(String source) throws InterruptedException;
+
+  final class Cluster implements Destination {
+    private final Nearwatch client;
+    private volatile @Nullable Claim claim;
+
+    Cluster(Nearwatch client) {
+      this.client = client;
+    }
+
+    @Override
+    public boolean claim(String source) throws InterruptedException {
+      claim = client.claim(source);
+      return claim.isEnforced();
+    }
+
     @Override
     public CompletableFuture<Receipt> send(WriteKind kind, ObjectNode fields)
         throws InterruptedException {
       return switch (kind) {
         case POST -> client.post(fields);
-        case PUT -> client.put(fields);
+        case PUT -> claim == null ? client.put(fields) : claim.put(fields);
         case SUBSCRIBE -> client.subscribe(fields);
         case WITHDRAW -> withdraw(fields.path("id").asText());
       };
@@ -46,7 +68,7 @@ interface Destination {
 
     @Override
     public CompletableFuture<Receipt> withdraw(String id) throws InterruptedException {
-      return client.withdraw(id);
+      return claim == null ? client.withdraw(id) : claim.withdraw(id, null);
     }
 
     @Override
@@ -83,14 +105,29 @@ interface Destination {
 
   /** It needs no cluster, and its receipts say nothing. */
   final class DryRun implements Destination {
-    /** It bounds memory, at 32 MB. */
-    private static final int MOST_NAMES = 1_500_000;
+    /** A table that doubles takes up to 64 bytes for each, and gets at most half of the heap. */
+    private static final int HEAP_BYTES_A_NAME = 128;
 
     private final WriteParser parser =
         new WriteParser(new SplittableRandom(), () -> new Seal(new byte[32]), () -> Keeping.STORE);
 
     /** For each id or key, the digest of its first write. */
     private final Long2LongOpenHashMap digests = new Long2LongOpenHashMap();
+
+    private final long mostNames;
+
+    DryRun() {
+      this(Runtime.getRuntime().maxMemory() / HEAP_BYTES_A_NAME);
+    }
+
+    DryRun(long mostNames) {
+      this.mostNames = mostNames;
+    }
+
+    @Override
+    public boolean claim(String source) {
+      return true;
+    }
 
     @Override
     public CompletableFuture<Receipt> send(WriteKind kind, ObjectNode fields) {
@@ -122,7 +159,12 @@ interface Destination {
               new IllegalArgumentException(
                   "an earlier row has the %s %s, with other content"
                       .formatted(kind.retryField(), fields.get(kind.retryField()))));
-        } else if (mayRepeat && digests.size() < MOST_NAMES) {
+        } else if (mayRepeat && !repeats && digests.size() == mostNames) {
+          return CompletableFuture.failedFuture(
+              new IOException(
+                  "a dry run has room to look for repeats among %,d rows; give it more heap, as with NEARWATCH_JAVA_OPTS=-Xmx8g"
+                      .formatted(mostNames)));
+        } else if (mayRepeat) {
           digests.put(write.key(), write.digest());
         }
         return CompletableFuture.completedFuture(new Receipt("", 0, repeats));

@@ -57,7 +57,7 @@ abstract sealed class Import implements Rows.Sink permits FileImport, ReplacingI
       throw new IOException(file + " is a folder, not a file");
     }
     boolean isStandard = file.toString().equals("-");
-    boolean isPipe = !Files.isRegularFile(isStandard ? Path.of("/dev/stdin") : file);
+    boolean isPipe = isPipe(file);
     boolean isRead = false;
     try {
       if (isStandard || isPipe) {
@@ -90,6 +90,10 @@ abstract sealed class Import implements Rows.Sink permits FileImport, ReplacingI
       err.println("the file has no rows");
     }
     return outcomes.rejected() == 0 ? 0 : 1;
+  }
+
+  static boolean isPipe(Path file) {
+    return !Files.isRegularFile(file.toString().equals("-") ? Path.of("/dev/stdin") : file);
   }
 
   /** For a run that did not end well. Any thread may call. */

@@ -35,6 +35,8 @@ final class JsonRows {
 
   private static final Pattern OBJECT = Pattern.compile("(?:" + REMARK + "\\s++)*+\\{");
   private static final Pattern ARRAY = Pattern.compile("\\[\\s*[{\\]]");
+  private static final Pattern REMARKED_ARRAY =
+      Pattern.compile("(?:" + REMARK + "\\s++)++" + ARRAY);
   private static final Pattern UNDECIDED = Pattern.compile("(?:" + REMARK + "\\s*+)*+|\\[");
 
   private static final int PEEK_CHARS = 4096;
@@ -87,6 +89,9 @@ final class JsonRows {
     in.reset();
     if (ARRAY.matcher(start).lookingAt()) {
       return Form.ARRAY;
+    } else if (REMARKED_ARRAY.matcher(start).lookingAt()) {
+      throw new Refusal(
+          "a JSON array can have no comment or code fence round it; delete those lines");
     }
     return OBJECT.matcher(start).lookingAt() ? formOfObjects(in) : null;
   }

@@ -1,8 +1,12 @@
 package org.nearwatch.cli.user;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -36,12 +40,27 @@ final class LoadOptions {
       description = "With --replace, columns in data whose change is no edit, such as exported_at.")
   List<String> ignored = new ArrayList<>();
 
+  @Option(
+      names = "--source",
+      paramLabel = "NAME",
+      description =
+          "With --replace, a name for this export. A load stops earlier ones of its source, which"
+              + " by default are all with the same token.")
+  @Nullable String source;
+
+  /** The source as the cluster knows it. It shows nothing of the token. */
+  String sourceFor(@Nullable String token) {
+    String name =
+        source == null ? "token " + requireNonNullElse(token, "").strip() : "name " + source;
+    return "load:" + UUID.nameUUIDFromBytes(name.getBytes(UTF_8));
+  }
+
   /** Whether a row's absence withdraws its post. */
   boolean withdrawsAbsent() {
     return ledger != null || !previous.isEmpty();
   }
 
   boolean areGiven() {
-    return withdrawsAbsent() || mostWithdrawals != null || !ignored.isEmpty();
+    return withdrawsAbsent() || mostWithdrawals != null || !ignored.isEmpty() || source != null;
   }
 }

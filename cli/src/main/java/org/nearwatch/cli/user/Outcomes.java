@@ -63,6 +63,7 @@ final class Outcomes {
   private boolean hasWithdrawnAll = true;
   private long reportedAtNanos = System.nanoTime();
   private volatile boolean mayHaveStored;
+  private volatile boolean isFenced;
 
   /** A dry run prints each good row's write, in place of its id. */
   Outcomes(WriteKind kind, boolean isDry, PrintWriter out, PrintWriter err) {
@@ -139,6 +140,11 @@ final class Outcomes {
   /** Any thread may ask. */
   boolean mayHaveStored() {
     return mayHaveStored;
+  }
+
+  /** Any thread may ask. */
+  boolean isFenced() {
+    return isFenced;
   }
 
   boolean hasWithdrawnAll() {
@@ -222,6 +228,13 @@ final class Outcomes {
   private void countFailure(String place, Throwable cause) throws IOException {
     if (cause instanceof IOException unrecorded) {
       throw unrecorded;
+    }
+    if (cause instanceof NearwatchException refusal && refusal.isFenced()) {
+      isFenced = true;
+      throw new IOException(
+          "stopped at %s, since a later load has begun, or the cluster was restored; to load different exports at once, give each its own --source"
+              .formatted(place),
+          refusal);
     }
     if (cause instanceof NearwatchException refusal && isGeneral(refusal)) {
       inDoubt = refusal.isPassing();

@@ -16,6 +16,7 @@ final class ReplacingImport extends Import {
 
   private final Destination destination;
   private final LoadOptions options;
+  private final String source;
   private final Export today;
   private final LivePosts live;
   private final Puts puts;
@@ -24,6 +25,7 @@ final class ReplacingImport extends Import {
   /** Null for a live feed, of which only the rows so far are known. */
   private @Nullable LoadPlan plan;
 
+  private boolean hasClaimed;
   private volatile boolean isComplete;
 
   ReplacingImport(
@@ -31,14 +33,42 @@ final class ReplacingImport extends Import {
       Rows reader,
       Path folder,
       LoadOptions options,
+      String source,
       PrintWriter out,
       PrintWriter err) {
     super(destination, reader, folder, out, err);
     this.destination = destination;
     this.options = options;
+    this.source = source;
     today = new Export(destination);
     live = new LivePosts(destination);
     puts = new Puts(destination, live, options.ignored);
+  }
+
+  /**
+   * It claims before it reads, or a load that froze while it read could claim after its successor.
+   * A pipe may be a live feed, which must neither stop a nightly load nor be stopped by one.
+   */
+  @Override
+  int run(Path file) throws IOException, InterruptedException {
+    if (!isPipe(file) || needsWholeFile() || options.source != null) {
+      claim();
+    }
+    return super.run(file);
+  }
+
+  @Override
+  public void awaitWholeFile() throws InterruptedException {
+    claim();
+  }
+
+  private void claim() throws InterruptedException {
+    if (!hasClaimed && !destination.claim(source)) {
+      err.println(
+          "this load is not fenced, since the cluster's upgrade to 0.5.0 is not finalized; let no"
+              + " two loads run at once");
+    }
+    hasClaimed = true;
   }
 
   @Override
@@ -125,7 +155,10 @@ final class ReplacingImport extends Import {
 
   @Override
   String howToRepeat() {
-    String safe = "the file is safe to load again, since a row that is stored changes nothing";
+    String safe =
+        outcomes.isFenced()
+            ? "load this file again only if it is the newest export"
+            : "the file is safe to load again, since a row that is stored changes nothing";
     if (options.ledger != null || options.previous.isEmpty()) {
       return safe;
     }

@@ -42,6 +42,9 @@ record Rows(ColumnMapping columns, SyntaxMarks marks) {
       return false;
     }
 
+    /** Comes once a pipe has shown that it is no live feed, and before the rest is read. */
+    default void awaitWholeFile() throws InterruptedException {}
+
     /** Comes before the first row, unless the rows are read as they come. */
     default void prepare(Checked file) throws IOException, InterruptedException {}
 
@@ -75,6 +78,7 @@ record Rows(ColumnMapping columns, SyntaxMarks marks) {
         return;
       }
     }
+    sink.awaitWholeFile();
     bytes.reset();
     bytes.mark(0);
     try (FileText text = FileText.spooled(bytes, isPipe, folder)) {

@@ -201,7 +201,14 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
     @Override
     Import job(Destination destination, PrintWriter out, PrintWriter err) throws IOException {
       return replace
-          ? new ReplacingImport(destination, reader(err), runs, load, out, err)
+          ? new ReplacingImport(
+              destination,
+              reader(err),
+              runs,
+              load,
+              load.sourceFor(connection.credentials.token),
+              out,
+              err)
           : super.job(destination, out, err);
     }
 
@@ -218,8 +225,8 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
       require(!replace || id != null || file != null, "--replace needs an --id, or a FILE.");
       require(
           !load.areGiven() || (replace && file != null),
-          "--ledger, --previous, --max-withdrawals and --ignore-changes need --replace and a"
-              + " FILE.");
+          "--ledger, --previous, --source, --max-withdrawals and --ignore-changes need --replace"
+              + " and a FILE.");
       require(!replace || resume == null, "With --replace, just run it again, without --resume.");
       if (lifetimeSeconds != null) {
         require(lifetimeSeconds > 0, "--lifetime must be above 0, got " + lifetimeSeconds + ".");

@@ -351,6 +351,13 @@ class FileImportTest {
   }
 
   @Test
+  void aDryRunWithNoRoomForAnotherIdFailsAndDoesNotPassItsRepeat() {
+    byte[] file = "id,lat,lon,text\na,1,2,x\nb,1,2,x\nb,1,2,y\n".getBytes(UTF_8);
+    assertThatThrownBy(() -> run(new Destination.DryRun(1), WriteKind.POST, file))
+        .hasMessageContaining("give it more heap");
+  }
+
+  @Test
   void gzipLoadsAndACutOneSaysSo() throws Exception {
     var packed = new ByteArrayOutputStream();
     try (var gzip = new GZIPOutputStream(packed)) {

@@ -38,6 +38,7 @@ class ListingColumnsTest {
           01067              |                 | {'value':'01067'}
           123456789012345678 |                 | {'value':'123456789012345678'}
           64GB               |                 | {'value':'64GB'}
+          `#REF!`            |                 | an error of the program
           TOP10              |                 | {'value':'TOP10'}
           79.90 USD          |                 | name it as value:number, or as value:text
           [red, blue]        |                 | --column keywords=value, or keep it whole as value:text

@@ -273,6 +273,24 @@ class LoadPlanTest {
     assertThat(refusalOf(table(1, 10), "--ledger=" + ledger)).contains("is damaged");
   }
 
+  @Test
+  void aLoadClaimsItsTokensSourceOrTheNamedOneAndSaysIfItCannot() throws Exception {
+    for (String options :
+        List.of(
+            "--token=a",
+            "--token=a",
+            "--token=b",
+            "--token=a --source=Zoë",
+            "--token=b --source=Zoë")) {
+      assertThat(load(table(0, 1), options.split(" "))).isZero();
+      assertThat(site.err.toString()).doesNotContain("fenced");
+    }
+    assertThat(site.sources).extracting(site.sources::indexOf).containsExactly(0, 0, 2, 3, 3);
+    site.canFence = false;
+    assertThat(load(table(0, 1))).isZero();
+    assertThat(site.err.toString()).contains("this load is not fenced");
+  }
+
   private static String table(int from, int to) {
     return HEADER + rows(ROW, from, to);
   }

@@ -109,6 +109,7 @@ class RowsTest {
             "4 {'k':2}",
             "5 {'k':3}");
     assertThat(refusal(file + " {}]")).startsWith("line 5: the file is broken here");
+    assertThat(refusal("// mine\n[{}]")).contains("no comment");
     assertThat(refusal("[{}")).contains("it ends too soon");
     assertThat(refusal("[{}] {}")).contains("nothing may follow");
   }

@@ -30,6 +30,8 @@ final class StandInSite implements Destination {
 
   final StringWriter out = new StringWriter();
   final StringWriter err = new StringWriter();
+  final List<String> sources = new ArrayList<>();
+  boolean canFence = true;
   Instant time = Instant.now();
 
   /** After so many writes the next takes effect with no answer, and all later ones are lost. */
@@ -119,6 +121,12 @@ final class StandInSite implements Destination {
   @Override
   public synchronized Optional<ObjectNode> livePost(String id) {
     return Optional.ofNullable(posts.get(id));
+  }
+
+  @Override
+  public boolean claim(String source) {
+    sources.add(source);
+    return canFence;
   }
 
   @Override

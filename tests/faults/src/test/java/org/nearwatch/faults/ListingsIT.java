@@ -113,6 +113,7 @@ class ListingsIT {
         Files.writeString(
             folder.resolve("searches.csv"),
             "lat,lon,keywords,k,owner\n" + "52,13,sofa,1,ada & co\n".repeat(1500));
+    Instant began = Instant.now().minusSeconds(2);
     String load = "post --replace --column attributes=price ";
     try (var cluster = Cluster.start("exports", Cluster.SMALLEST + " --stores 2");
         Nearwatch client = Nearwatch.at(cluster.urls.getFirst().toString()).connect()) {
@@ -129,6 +130,10 @@ class ListingsIT {
       String tonight = load + tuesday + " --previous " + monday;
       assertThat(command(cluster, tonight)).contains("1 new, 1 changed, 2 unchanged, 1 withdrawn");
       assertThat(command(cluster, tonight)).contains("0 new, 0 changed, 4 unchanged, 0 withdrawn");
+      assertStalledLoadIsFenced(cluster, monday, tonight);
+      Files.writeString(tuesday, Files.readString(tuesday).replace("0\n", "0.0\n"));
+      assertThat(command(cluster, tonight)).contains("0 changed, 4 unchanged");
+      assertThat(client.time()).isBetween(began, Instant.now().plusSeconds(2));
       assertThat(ids(client.read(id))).containsExactly("a", "d", "e");
       assertThat(client.livePost("a").orElseThrow().position()).isEqualTo(unchanged);
       var change = new CompletableFuture<Change>();
@@ -146,6 +151,28 @@ class ListingsIT {
           .extractingByKey(id)
           .extracting(Subscription::where)
           .isEqualTo(Map.of("price", Map.of("max", 100)));
+    }
+  }
+
+  /** A load of the older export waits for the end of its input, while the newer one runs. */
+  private static void assertStalledLoadIsFenced(Cluster cluster, Path older, String newer)
+      throws Exception {
+    Process stalled =
+        Programs.nearwatch(List.of("post", "-", "--replace", "--url=" + cluster.urls.getFirst()))
+            .start();
+    try {
+      try (var input = stalled.outputWriter()) {
+        // This is more than a pipe holds, so the load has begun once it is written.
+        input.write(Files.readString(older) + "\n".repeat(2 << 20));
+        input.flush();
+        assertThat(command(cluster, newer)).doesNotContain("not fenced");
+      }
+      assertThat(stalled.inputReader().readAllAsString())
+          .contains("a later load has begun")
+          .doesNotContain("safe to load again");
+      assertThat(stalled.waitFor()).isOne();
+    } finally {
+      stalled.destroy();
     }
   }
 
