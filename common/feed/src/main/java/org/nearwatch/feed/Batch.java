@@ -76,7 +76,7 @@ final class Batch {
             ? new Edit.Effect(in.bool(), in.varlong())
             : null;
     boolean isPlan = kind == Records.PLAN;
-    Fence fence = write.fence();
+    WriteFence fence = write.fence();
     boolean isEarly = status == Status.FENCED && fence != null && fence.position() > at;
     if (resent
         && (status == Status.CONFLICT || (status == Status.REJECTED && !isPlan) || isEarly)) {

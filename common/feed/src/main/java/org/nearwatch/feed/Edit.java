@@ -101,7 +101,7 @@ public record Edit(
   public static void checkWrite(byte[] data, int at, int length) {
     switch (length == 0 ? 0 : data[at]) {
       case Records.EDIT -> read(data, at, length);
-      case Records.CLAIM -> Claim.read(data, at, length);
+      case Records.CLAIM -> SourceClaim.read(data, at, length);
       case Records.REMOVE, Records.NOTE ->
           throw new MalformedException("only an edit can make a remove or a note");
       default -> Records.check(data, at, length);

@@ -293,9 +293,9 @@ public final class FeedWriter {
     }
     Request request =
         new Request(id, batch, to, message, loop.nowMillis() + GIVE_UP_MILLIS, position);
-    List<Fence.Span> fences = Fence.Span.allOf(batch.writes.subList(from, to));
+    List<WriteFence.Span> fences = WriteFence.Span.allOf(batch.writes.subList(from, to));
     if (!fences.isEmpty()) {
-      message.u8(3).list(fences, Fence.Span::write);
+      message.u8(3).list(fences, WriteFence.Span::write);
     }
     if (leader != null && request.isBarrier()) {
       send(request, leader);

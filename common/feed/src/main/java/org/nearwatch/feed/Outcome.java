@@ -41,7 +41,7 @@ public record Outcome(
     NO_STORE,
     /** It waited too long for its caller's share of the cluster. Nothing was stored. */
     OVER_SHARE,
-    /** Its {@link Fence} does not hold. Nothing was stored. */
+    /** Its {@link WriteFence} does not hold. Nothing was stored. */
     FENCED,
     /** No leader answered in time. It may have been stored, or may yet be. */
     UNKNOWN

@@ -29,11 +29,11 @@ public final class Write {
   private final long digest;
   private @Nullable Write secondAsk;
   private @Nullable Draft draft;
-  private @Nullable Fence fence;
+  private @Nullable WriteFence fence;
 
   /**
-   * @param record a post, subscribe, unsubscribe, widen, fill, {@link Edit} or {@link Claim}; it is
-   *     not copied
+   * @param record a post, subscribe, unsubscribe, widen, fill, {@link Edit} or {@link SourceClaim};
+   *     it is not copied
    * @param retryKey a post's id, or a subscribe's or an edit's key, which are separate name spaces.
    *     A second write with this key is a duplicate if its record is the same, and otherwise a
    *     conflict.
@@ -98,7 +98,7 @@ public final class Write {
   }
 
   /** This write under a fence, if one is given and it has none of its own. */
-  public Write under(@Nullable Fence given) {
+  public Write under(@Nullable WriteFence given) {
     if (given == null || fence != null) {
       return this;
     }
@@ -109,7 +109,7 @@ public final class Write {
     return fenced;
   }
 
-  public @Nullable Fence fence() {
+  public @Nullable WriteFence fence() {
     return fence;
   }
 

@@ -10,7 +10,7 @@ import org.nearwatch.core.wire.Format;
  *   to the log     id, count, then for each write: fingerprint, length, record; then a
  *                  byte of 1, if the subscribes that are not retries are to be refused, or
  *                  a byte of 2 and some groups, if those that fall into one are to be rejected;
- *                  then a byte of 3 and some {@link Fence.Span}s, if any write has a fence
+ *                  then a byte of 3 and some {@link WriteFence.Span}s, if any write has a fence
  *   LEADING        term, the feed's end, the retry window, the last position whose retry key is
  *                  forgotten: send here, and again what has no answer
  *   NOT_LEADING

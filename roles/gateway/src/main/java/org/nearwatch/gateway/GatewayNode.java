@@ -290,8 +290,8 @@ public final class GatewayNode implements Node {
     return history;
   }
 
-  public Claims claims() {
-    return new Claims(writer, plans::plan);
+  public ClaimSender claims() {
+    return new ClaimSender(writer, plans::plan);
   }
 
   public LateWrites lateWrites() {

@@ -7,8 +7,8 @@ import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.Edit;
-import org.nearwatch.feed.Fence;
 import org.nearwatch.feed.Fingerprint;
+import org.nearwatch.feed.WriteFence;
 import org.nearwatch.feed.WriteProtocol;
 
 /**
@@ -87,7 +87,7 @@ final class CheckedWrites {
   /** Reads what follows the last write. */
   private byte[] readHead(WireReader in, boolean keepsFences) {
     WireWriter item = new WireWriter(1).u8(Entry.Item.WRITES.ordinal());
-    List<Fence.Span> fences = List.of();
+    List<WriteFence.Span> fences = List.of();
     for (int last = 0; in.hasMore(); ) {
       int part = in.u8();
       if (part == 1 && last == 0) {
@@ -96,7 +96,7 @@ final class CheckedWrites {
         item.clear().u8(Entry.Item.WRITES_OUTSIDE.ordinal());
         item.list(in.list(WireReader::varint), (group, out) -> out.varint(group));
       } else if (part == 3 && last < 3) {
-        fences = in.list(Fence.Span::read);
+        fences = in.list(WriteFence.Span::read);
       } else {
         throw new MalformedException("a request goes on past its last write");
       }
@@ -107,7 +107,7 @@ final class CheckedWrites {
     }
     WireWriter out = new WireWriter(item.size() + 2);
     if (keepsFences) {
-      out.u8(Entry.Item.FENCES.ordinal()).list(fences, Fence.Span::write);
+      out.u8(Entry.Item.FENCES.ordinal()).list(fences, WriteFence.Span::write);
     }
     return out.raw(item.array(), 0, item.size()).toBytes();
   }

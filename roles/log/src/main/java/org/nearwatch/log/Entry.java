@@ -5,8 +5,8 @@ import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
-import org.nearwatch.feed.Fence;
 import org.nearwatch.feed.Runs;
+import org.nearwatch.feed.WriteFence;
 
 /**
  * The layout of what the consensus orders.
@@ -21,7 +21,7 @@ import org.nearwatch.feed.Runs;
  *   WRITES_OUTSIDE  some groups, then as WRITES, but a subscribe that falls into one is rejected
  *   LEAP_PAST  as LEAP, with the highest position that a running node has seen
  *   RUN       the id that the leader drew for its {@link Runs run}:8
- *   FENCES    the {@link Fence.Span}s of the next item's writes. From version 4, and where the rules
+ *   FENCES    the {@link WriteFence.Span}s of the next item's writes. From version 4, and where the rules
  *             keep epochs, no write is stored without it
  * </pre>
  *
@@ -73,7 +73,7 @@ public final class Entry {
         switch (in.oneOf(Item.values())) {
           case RULES -> Rules.read(in);
           case RUN -> in.i64();
-          case FENCES -> in.list(Fence.Span::read);
+          case FENCES -> in.list(WriteFence.Span::read);
           case SEAL_KEY -> in.bytes();
           case WRITES, WRITES_BUT_SUBSCRIBES -> any = in.varint() > 0;
           case WRITES_OUTSIDE -> {

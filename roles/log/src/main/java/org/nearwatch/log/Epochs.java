@@ -5,7 +5,7 @@ import java.util.SequencedMap;
 import org.nearwatch.core.record.Terms;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
-import org.nearwatch.feed.Source;
+import org.nearwatch.feed.SourceId;
 
 /**
  * The position of each source's last claim, for the sources that were claimed last. Any other
@@ -17,17 +17,17 @@ final class Epochs {
   static final int MOST_SOURCES = 1 << 15;
 
   /** Oldest first. */
-  private final SequencedMap<Source, Long> claimed = new LinkedHashMap<>();
+  private final SequencedMap<SourceId, Long> claimed = new LinkedHashMap<>();
 
   private long forgotten;
   private long sum;
 
   /** It never falls. */
-  long of(Source source) {
+  long of(SourceId source) {
     return claimed.getOrDefault(source, forgotten);
   }
 
-  void claim(Source source, long position) {
+  void claim(SourceId source, long position) {
     Long former = claimed.putLast(source, position);
     sum += hash(source, position) - (former == null ? 0 : hash(source, former));
     if (claimed.size() > MOST_SOURCES) {
@@ -42,7 +42,7 @@ final class Epochs {
     return sum + forgotten;
   }
 
-  private static long hash(Source source, long epoch) {
+  private static long hash(SourceId source, long epoch) {
     return Terms.mix(source.high() + 31 * (source.low() + 31 * epoch));
   }
 
@@ -55,7 +55,7 @@ final class Epochs {
     var epochs = new Epochs();
     epochs.forgotten = in.varlong();
     for (int left = in.varint(); left > 0; left--) {
-      epochs.claim(Source.read(in), in.varlong());
+      epochs.claim(SourceId.read(in), in.varlong());
     }
     return epochs;
   }

@@ -22,14 +22,14 @@ import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
-import org.nearwatch.feed.Claim;
 import org.nearwatch.feed.ClusterKey;
 import org.nearwatch.feed.Edit;
-import org.nearwatch.feed.Fence;
 import org.nearwatch.feed.Fingerprint;
 import org.nearwatch.feed.History;
 import org.nearwatch.feed.Runs;
-import org.nearwatch.feed.Source;
+import org.nearwatch.feed.SourceClaim;
+import org.nearwatch.feed.SourceId;
+import org.nearwatch.feed.WriteFence;
 import org.nearwatch.feed.WriteProtocol.Verdict;
 
 /**
@@ -74,7 +74,7 @@ final class FeedState {
   private Epochs epochs = new Epochs();
 
   /** Those of the entry's next writes; null unless an item has named them. */
-  private @Nullable List<Fence.Span> fences;
+  private @Nullable List<WriteFence.Span> fences;
 
   private WireWriter records = new WireWriter(0);
   private int tickFrom;
@@ -243,7 +243,7 @@ final class FeedState {
             leap(Leaps.targetPast(seen, position, wallMillis), List.of(), effects);
           }
         }
-        case FENCES -> fences = in.list(Fence.Span::read);
+        case FENCES -> fences = in.list(WriteFence.Span::read);
         case RUN -> runs = runs.with(in.i64(), position);
         case RULES -> adopt(Rules.read(in).at(plan.level()), effects);
       }
@@ -339,7 +339,7 @@ final class FeedState {
       if (verdicts != null && verdict == Verdict.FENCED) {
         boolean isClaim = Records.kind(data, at) == Records.CLAIM;
         verdicts.u8(verdict.ordinal());
-        verdicts.varint(isClaim ? epochOf(Claim.read(data, at, length).source()) : position);
+        verdicts.varint(isClaim ? epochOf(SourceClaim.read(data, at, length).source()) : position);
       } else if (verdicts != null) {
         verdicts.u8(verdict.ordinal()).varint(positionOf(found));
         if (Records.kind(data, at) == Records.SUBSCRIBE && verdict.isInFeed()) {
@@ -354,7 +354,7 @@ final class FeedState {
   /** Which of the next writes have a fence that does not hold. */
   private BitSet takeFences() {
     BitSet fenced = new BitSet();
-    for (Fence.Span span : fences == null ? List.<Fence.Span>of() : fences) {
+    for (WriteFence.Span span : fences == null ? List.<WriteFence.Span>of() : fences) {
       if (!holds(span.fence().source(), span.fence().position())) {
         fenced.set(span.from(), span.to());
       }
@@ -364,12 +364,12 @@ final class FeedState {
   }
 
   /** A position past the feed's end would pass the next claim too. */
-  private boolean holds(Source source, long since) {
+  private boolean holds(SourceId source, long since) {
     return since >= epochOf(source) && since <= position;
   }
 
   /** A leap may have lost claims, so it counts as one of every source. */
-  private long epochOf(Source source) {
+  private long epochOf(SourceId source) {
     return Math.max(epochs.of(source), leaps.isEmpty() ? 0 : leaps.getLast().to() + 1);
   }
 
@@ -426,7 +426,7 @@ final class FeedState {
       case Records.POST -> storedIf(storePost(key, check, digest, data, at, length));
       case Records.PLAN -> storedIf(storePlan(key, check, data, at, length, effects));
       case Records.EDIT -> storeEdit(key, check, digest, Edit.read(data, at, length));
-      case Records.CLAIM -> storeClaim(key, check, digest, Claim.read(data, at, length));
+      case Records.CLAIM -> storeClaim(key, check, digest, SourceClaim.read(data, at, length));
       case Records.WIDEN, Records.FILL -> storeRefill(key, check, data, at, length);
       default -> storedIf(storeStamped(key, check, digest, data, at, length, closed));
     };
@@ -436,7 +436,7 @@ final class FeedState {
     return stored ? Verdict.STORED : Verdict.REJECTED;
   }
 
-  private Verdict storeClaim(long key, long check, long digest, Claim claim) {
+  private Verdict storeClaim(long key, long check, long digest, SourceClaim claim) {
     if (!rules.keepEpochs()) {
       return Verdict.REJECTED;
     } else if (!holds(claim.source(), claim.since().orElse(position))) {

@@ -23,12 +23,12 @@ import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.wire.WireWriter;
-import org.nearwatch.feed.Claim;
 import org.nearwatch.feed.FeedWriter;
-import org.nearwatch.feed.Fence;
 import org.nearwatch.feed.Outcome;
-import org.nearwatch.feed.Source;
+import org.nearwatch.feed.SourceClaim;
+import org.nearwatch.feed.SourceId;
 import org.nearwatch.feed.Write;
+import org.nearwatch.feed.WriteFence;
 import org.nearwatch.feed.WriteProtocol;
 import org.nearwatch.testkit.SimWorld;
 
@@ -193,15 +193,16 @@ class FencesTest {
   }
 
   private long epochOf(String source) {
-    return append(new Write(Claim.lookAt(Source.named(source)).toRecord(), null)).position();
+    return append(new Write(SourceClaim.lookAt(SourceId.named(source)).toRecord(), null))
+        .position();
   }
 
   private static Write claimOf(String source, OptionalLong since) {
-    return new Write(new Claim(Source.named(source), since).toRecord(), null);
+    return new Write(new SourceClaim(SourceId.named(source), since).toRecord(), null);
   }
 
   private Write under(String source, long position) {
-    return post("post " + posts++).under(new Fence(Source.named(source), position));
+    return post("post " + posts++).under(new WriteFence(SourceId.named(source), position));
   }
 
   private Outcome append(Write write) {

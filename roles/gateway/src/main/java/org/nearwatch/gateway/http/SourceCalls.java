@@ -1,12 +1,12 @@
 package org.nearwatch.gateway.http;
 
 import java.util.function.ObjLongConsumer;
-import org.nearwatch.feed.Claim;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Outcome.Status;
-import org.nearwatch.feed.Source;
+import org.nearwatch.feed.SourceClaim;
+import org.nearwatch.feed.SourceId;
 import org.nearwatch.feed.Write;
-import org.nearwatch.gateway.Claims;
+import org.nearwatch.gateway.ClaimSender;
 import org.nearwatch.gateway.json.Answers;
 import org.nearwatch.gateway.json.Limits;
 import org.nearwatch.gateway.json.SourceJson;
@@ -14,14 +14,14 @@ import org.nearwatch.gateway.json.WriteParser;
 
 /** Claims a source, or tells its epoch. */
 final class SourceCalls {
-  private final Claims claims;
+  private final ClaimSender claims;
 
-  SourceCalls(Claims claims) {
+  SourceCalls(ClaimSender claims) {
     this.claims = claims;
   }
 
   void claim(Exchange exchange, String name) {
-    Source source = SourceJson.source(name);
+    SourceId source = SourceJson.source(name);
     ObjLongConsumer<Outcome> answer =
         (outcome, end) -> {
           if (!outcome.isInFeed()) {
@@ -42,7 +42,7 @@ final class SourceCalls {
   void look(Exchange exchange, String name) {
     send(
         exchange,
-        new Write(Claim.lookAt(SourceJson.source(name)).toRecord(), null),
+        new Write(SourceClaim.lookAt(SourceJson.source(name)).toRecord(), null),
         (outcome, end) -> {
           if (outcome.status() != Status.FENCED) {
             throw Answers.failure(outcome, "the key");

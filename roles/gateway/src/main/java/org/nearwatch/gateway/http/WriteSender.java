@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.nearwatch.feed.Fence;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
+import org.nearwatch.feed.WriteFence;
 import org.nearwatch.gateway.GatewayNode;
 import org.nearwatch.gateway.LateWrites;
 import org.nearwatch.gateway.Problem;
@@ -35,7 +35,7 @@ final class WriteSender {
   private final long seen;
 
   /** That of the writes which have none of their own. */
-  private final @Nullable Fence fence;
+  private final @Nullable WriteFence fence;
 
   /** When the first run came to the node's loop, to which this is confined. */
   private @Nullable Long beganMillis;

@@ -3,8 +3,8 @@ package org.nearwatch.gateway.json;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
-import org.nearwatch.feed.Fence;
 import org.nearwatch.feed.Write;
+import org.nearwatch.feed.WriteFence;
 import org.nearwatch.gateway.Problem;
 import org.nearwatch.gateway.Seal;
 
@@ -17,7 +17,7 @@ public sealed interface Line {
    * @param key empty if it has none
    */
   record Good(Op op, String id, String key, Write write) implements Line {
-    Good under(@Nullable Fence fence) {
+    Good under(@Nullable WriteFence fence) {
       return fence == null ? this : new Good(op, id, key, write.under(fence));
     }
 

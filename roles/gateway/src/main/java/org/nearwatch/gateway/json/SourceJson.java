@@ -8,10 +8,10 @@ import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.nearwatch.feed.Claim;
-import org.nearwatch.feed.Fence;
-import org.nearwatch.feed.Source;
+import org.nearwatch.feed.SourceClaim;
+import org.nearwatch.feed.SourceId;
 import org.nearwatch.feed.Write;
+import org.nearwatch.feed.WriteFence;
 import org.nearwatch.gateway.Problem;
 
 /** Sources, fences and claims as callers write them. */
@@ -23,30 +23,30 @@ public final class SourceJson {
 
   private SourceJson() {}
 
-  public static Source source(String name) {
+  public static SourceId source(String name) {
     if (!NAME.matcher(name).matches()) {
       throw Problem.invalid("a source's name", NAME_RULE, Problem.quote(name));
     }
-    return Source.named(name);
+    return SourceId.named(name);
   }
 
   /** Reads {@code NAME@POSITION}, the value of a header or a field. */
-  public static Fence fence(String field, String text) {
+  public static WriteFence fence(String field, String text) {
     Matcher parts = FENCE.matcher(text);
     if (!parts.matches()) {
       throw Problem.invalid(
           field, "SOURCE@POSITION, where SOURCE is " + NAME_RULE, Problem.quote(text));
     }
-    return new Fence(Source.named(parts.group(1)), Long.parseLong(parts.group(2)));
+    return new WriteFence(SourceId.named(parts.group(1)), Long.parseLong(parts.group(2)));
   }
 
   /** Reads the body of a claim, which may be empty. */
-  public static Write claim(Source source, byte[] body, int length) {
+  public static Write claim(SourceId source, byte[] body, int length) {
     var fields = new ClaimFields();
     if (length > 0) {
       ObjectReader.read(body, 0, length, List.of("key", "since"), fields);
     }
-    return new Write(new Claim(source, fields.since).toRecord(), fields.key);
+    return new Write(new SourceClaim(source, fields.since).toRecord(), fields.key);
   }
 
   /** An answer about a source, with {@code more} members. */

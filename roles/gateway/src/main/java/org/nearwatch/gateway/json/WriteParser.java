@@ -15,8 +15,8 @@ import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.wire.WireWriter;
-import org.nearwatch.feed.Fence;
 import org.nearwatch.feed.Write;
+import org.nearwatch.feed.WriteFence;
 import org.nearwatch.gateway.Keeping;
 import org.nearwatch.gateway.Problem;
 import org.nearwatch.gateway.Seal;
@@ -52,7 +52,7 @@ public final class WriteParser {
   private String id = "";
   private String key = "";
   private String fenceText = "";
-  private @Nullable Fence fence;
+  private @Nullable WriteFence fence;
   private double lat;
   private double lon;
   private int k;

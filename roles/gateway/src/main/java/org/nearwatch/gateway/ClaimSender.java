@@ -4,18 +4,18 @@ import java.util.List;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.nearwatch.core.plan.Plan;
-import org.nearwatch.feed.Claim;
 import org.nearwatch.feed.FeedWriter;
 import org.nearwatch.feed.Outcome;
+import org.nearwatch.feed.SourceClaim;
 import org.nearwatch.feed.Write;
 import org.nearwatch.feed.WriteProtocol;
 
-/** Takes a {@link Claim} to the log. It costs no matching, so it waits for no share. */
-public final class Claims {
+/** Takes a {@link SourceClaim} to the log. It costs no matching, so it waits for no share. */
+public final class ClaimSender {
   private final FeedWriter writer;
   private final Supplier<Plan> plan;
 
-  Claims(FeedWriter writer, Supplier<Plan> plan) {
+  ClaimSender(FeedWriter writer, Supplier<Plan> plan) {
     this.writer = writer;
     this.plan = plan;
   }

@@ -6,14 +6,14 @@ import java.util.Objects;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
-/** A condition on a write: that its source has had no {@link Claim} after a position. */
-public record Fence(Source source, long position) {
+/** A condition on a write: that its source has had no {@link SourceClaim} after a position. */
+public record WriteFence(SourceId source, long position) {
   /** The writes of a request from {@code from} up to {@code to}, which have one fence. */
-  public record Span(int from, int to, Fence fence) {
+  public record Span(int from, int to, WriteFence fence) {
     static List<Span> allOf(List<Write> writes) {
       List<Span> spans = new ArrayList<>();
       for (int from = 0, to = 0; from < writes.size(); from = to) {
-        Fence fence = writes.get(from).fence();
+        WriteFence fence = writes.get(from).fence();
         while (to < writes.size() && Objects.equals(fence, writes.get(to).fence())) {
           to++;
         }
@@ -25,7 +25,7 @@ public record Fence(Source source, long position) {
     }
 
     public static Span read(WireReader in) {
-      return new Span(in.varint(), in.varint(), new Fence(Source.read(in), in.varlong()));
+      return new Span(in.varint(), in.varint(), new WriteFence(SourceId.read(in), in.varlong()));
     }
 
     public void write(WireWriter out) {

@@ -8,7 +8,7 @@ import org.nearwatch.core.wire.WireWriter;
 
 /**
  * A write that ends a source's earlier writers. The log stores it as a note, whose position is the
- * source's <em>epoch</em>, and from then on refuses whatever has a {@link Fence} below that.
+ * source's <em>epoch</em>, and from then on refuses whatever has a {@link WriteFence} below that.
  *
  * <pre>
  *   kind  source:16  whether it has a position:1  [since]
@@ -16,10 +16,10 @@ import org.nearwatch.core.wire.WireWriter;
  *
  * @param since the position of the claim's own fence, if it has one
  */
-public record Claim(Source source, OptionalLong since) {
+public record SourceClaim(SourceId source, OptionalLong since) {
   /** A claim that is always refused, and so only learns the epoch. */
-  public static Claim lookAt(Source source) {
-    return new Claim(source, OptionalLong.of(Edit.UNREAD));
+  public static SourceClaim lookAt(SourceId source) {
+    return new SourceClaim(source, OptionalLong.of(Edit.UNREAD));
   }
 
   public byte[] toRecord() {
@@ -29,11 +29,11 @@ public record Claim(Source source, OptionalLong since) {
   }
 
   /** Throws {@link MalformedException} unless the bytes are a claim. */
-  public static Claim read(byte[] data, int at, int length) {
+  public static SourceClaim read(byte[] data, int at, int length) {
     WireReader in = new WireReader(data, at + 1, length - 1);
     var claim =
-        new Claim(
-            Source.read(in), in.bool() ? OptionalLong.of(in.varlong()) : OptionalLong.empty());
+        new SourceClaim(
+            SourceId.read(in), in.bool() ? OptionalLong.of(in.varlong()) : OptionalLong.empty());
     if (in.hasMore()) {
       throw new MalformedException("a claim goes on past its end");
     }
