@@ -1,6 +1,7 @@
 package org.nearwatch.replica;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -8,6 +9,7 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.nearwatch.core.cluster.FileAge;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.DiskFile;
 
@@ -81,7 +83,24 @@ final class HistoryDisk implements Disk {
     finishGoingBack();
   }
 
+  /** Blocks. Makes each kept folder so much older, and deletes and names those that are old. */
+  synchronized List<Long> eraseOld(long millis, long oldMillis) throws IOException {
+    List<Long> erased = new ArrayList<>();
+    for (long each : kept()) {
+      List<String> names = stateUnder(prefix(each));
+      if (names.isEmpty() || FileAge.add(disk, prefix(each), millis) >= oldMillis) {
+        for (String name : names) {
+          disk.delete(prefix(each) + name);
+        }
+        FileAge.forget(disk, prefix(each));
+        erased.add(each);
+      }
+    }
+    return erased;
+  }
+
   private void keep(long left) throws IOException {
+    FileAge.forget(disk, prefix(left));
     create("history-" + left);
     mirror("", prefix(left));
   }

@@ -9,6 +9,8 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.nearwatch.core.cluster.Erasure;
+import org.nearwatch.core.cluster.FileAge;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Address;
@@ -22,7 +24,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Lets an operator take a forced recovery back. At each leap it keeps the node's folder as it was,
  * under second names. If a later leap passes over that one, the node's next start puts back the
- * folder of the latest history that the log still has. Only an operator deletes a kept folder.
+ * folder of the latest history that the log still has. A kept folder stays until an operator
+ * deletes it, or the removed posts in it must be erased.
  *
  * <p>A history is known by where the leap that began it landed, and the first by 0. Confined to the
  * loop. See journal/kept-folders.md.
@@ -37,6 +40,7 @@ public final class KeptFolders {
   private final Env env;
   private NavigableSet<Long> kept;
   private boolean looking;
+  private boolean erasing;
 
   /** The history that the folder was of at the last look. */
   private long lookedAt;
@@ -61,6 +65,37 @@ public final class KeptFolders {
             () -> new KeptFolders(plain, isState),
             folders -> folders.choose(logs, () -> opened.accept(folders)),
             KeptFolders::stop);
+  }
+
+  /** Call it in a cluster with a store, whose removed posts must leave the kept folders too. */
+  public void eraseBy(Erasure erasure) {
+    if (!erasing) {
+      erasing = true;
+      eraseLater(new FileAge(env.loop(), erasure), erasure.setAsideMillis());
+    }
+  }
+
+  private void eraseLater(FileAge running, long oldMillis) {
+    env.loop().schedule(LOOK_MILLIS, () -> erase(running, oldMillis));
+  }
+
+  private void erase(FileAge running, long oldMillis) {
+    long millis = running.takeDueMillis();
+    if (millis == 0 || kept.isEmpty()) {
+      eraseLater(running, oldMillis);
+      return;
+    }
+    env.loop()
+        .offload(
+            () -> disk.eraseOld(millis, oldMillis),
+            erased -> {
+              erased.forEach(each -> LOG.warn("kept-{}-* is deleted, as erase_seconds asks", each));
+              eraseLater(running, oldMillis);
+            },
+            cause -> {
+              LOG.warn("cannot erase its kept files: {}", cause.toString());
+              eraseLater(running, oldMillis);
+            });
   }
 
   /** The node must reach its files through this alone. */

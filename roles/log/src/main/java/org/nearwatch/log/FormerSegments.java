@@ -1,8 +1,10 @@
 package org.nearwatch.log;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.nearwatch.core.cluster.FileAge;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.DiskFile;
@@ -20,7 +22,8 @@ import org.slf4j.LoggerFactory;
  * lost first. Every call blocks.
  *
  * <p>A feed that was outvoted may be the sound one, since two like faults look like one fault in
- * the third node. It keeps its checkpoint too, and stays whole until an operator deletes it.
+ * the third node. It keeps its checkpoint too, and stays whole until an operator deletes it, or the
+ * removed posts in it must be erased.
  */
 final class FormerSegments {
   private static final Logger LOG = LoggerFactory.getLogger(FormerSegments.class);
@@ -136,7 +139,23 @@ final class FormerSegments {
       disk.delete(kept.getLast());
     }
     disk.writeAtomically(mark + LogCheckpoint.FILE, checkpoint, checkpoint.length);
-    LOG.warn("the outvoted feed is kept as files/{}*, until you delete those", mark);
+    LOG.warn("the outvoted feed is kept as files/{}*", mark);
+  }
+
+  /**
+   * Makes each outvoted feed so much older. One that is old loses its checkpoint, and then goes
+   * like any other spare. Gives how the names of those begin.
+   */
+  static List<String> letOldGo(Disk disk, long millis, long oldMillis) throws IOException {
+    List<String> old = new ArrayList<>();
+    for (String mark : marksOf(disk.list().stream().filter(KEPT.asMatchPredicate()).toList())) {
+      if (FileAge.add(disk, mark, millis) >= oldMillis) {
+        disk.delete(mark + LogCheckpoint.FILE);
+        FileAge.forget(disk, mark);
+        old.add(mark);
+      }
+    }
+    return old;
   }
 
   private static long position(Disk disk, List<String> names) {

@@ -325,6 +325,11 @@ final class Ledger {
     };
   }
 
+  /** Through where the feed is so old that a cluster with a store must erase it. */
+  long oldThrough() {
+    return ages.oldThrough(state.heartbeat().wallMillis());
+  }
+
   /** The present state. */
   LogCheckpoint describe() {
     state.write(scratch.clear());
@@ -347,8 +352,7 @@ final class Ledger {
     List<FrameSegment> dropped = new ArrayList<>(keys.trim(forgotten, 0));
     dropped.addAll(ticks.trim(unneededPosition, settings.get(Setting.RETENTION_BYTES)));
     if (state.plan().hasStore()) {
-      long old = ages.oldThrough(state.heartbeat().wallMillis());
-      dropped.addAll(ticks.trim(Math.min(unneededPosition, old), 0));
+      dropped.addAll(ticks.trim(Math.min(unneededPosition, oldThrough()), 0));
     }
     ages.forgetBefore(ticks.start());
     List<FrameSegment> grown =

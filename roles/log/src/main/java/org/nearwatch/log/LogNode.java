@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.ClusterSpec;
+import org.nearwatch.core.cluster.Erasure;
 import org.nearwatch.core.cluster.Node;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
@@ -41,6 +42,7 @@ public final class LogNode implements Node {
   private final DiskSpace space;
   private final RaftRetention backlog;
   private final Trimming trimming;
+  private final FeedErasure erasure;
   private final Keeper keeper;
   private final Escrow escrow;
   private final StoredTicks stored;
@@ -77,6 +79,7 @@ public final class LogNode implements Node {
     hosts = new Hosts(spec, self, board);
     backlog = new RaftRetention(spec.settings());
     trimming = new Trimming(board, spec);
+    erasure = new FeedErasure(env, Erasure.of(spec.settings()), board, trimming);
     space = new DiskSpace(env, spec, self, board, this::holdOnSpace);
     keeper = new Keeper(env, spec.settings(), peers, new Housekeeping());
     escrow = new Escrow(env, peers, keeper, new Members(), this::noteCommitted);
@@ -148,6 +151,7 @@ public final class LogNode implements Node {
     status.figure("feed_plan_sent_bytes_total", plans.bytesSent());
     status.figure("roster_sent_bytes_total", board.bytesSent());
     keeper.report(status);
+    erasure.report(status, ledger == null ? Long.MAX_VALUE : ledger.ticks().start());
     holes.report(status);
     copies.report(status);
     escrow.report(status);
@@ -394,6 +398,9 @@ public final class LogNode implements Node {
       long end = space.isShortHere() ? state.position() : position();
       long own =
           trimming.hold(state.plan(), ledger.ticks().start(), end, !space.isTightHere()).position();
+      if (isReady() && state.plan().hasStore()) {
+        return Math.max(own, Math.min(end, erasure.review(ledger)));
+      }
       return isReady() || !space.isTightHere() ? own : Math.max(own, trimming.trimmedBy(otherLogs));
     }
 

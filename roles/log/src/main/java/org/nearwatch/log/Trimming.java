@@ -2,6 +2,7 @@ package org.nearwatch.log;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.NodeStatus;
@@ -29,7 +30,8 @@ final class Trimming {
    * A group with no live copy may have its last state on any disk, at any position, and its recent
    * subscriptions are in the feed alone. So it stops all trimming until it is back or given up.
    *
-   * With a store, all that only saves time, so it holds only while this node has room.
+   * With a store, all that only saves time, so it holds only while this node has room, and
+   * until the removed posts in that feed must be erased.
    */
 
   /**
@@ -103,15 +105,42 @@ final class Trimming {
     Hold oldest = other;
     for (Shard shard : plan.shards()) {
       for (Shard.Holder holder : shard.holders()) {
-        NodeStatus status = board.last(holder.store());
-        ShardState copy = status == null ? null : status.shard(shard.number(), holder.since());
-        long durable = copy == null ? 0 : copy.durablePosition();
+        long durable = neededBy(holder, shard);
         if (durable < oldest.position()) {
           oldest = holdForStore(holder.store(), durable);
         }
       }
     }
     return oldest;
+  }
+
+  /**
+   * The oldest need in a cluster with a store, but for those of the holders that are absent. They
+   * can be made anew from the store, so long as that has two other copies of every shard.
+   */
+  long neededDespite(Predicate<String> isAbsent, Plan plan) {
+    long least = Long.MAX_VALUE;
+    for (Group group : plan.groups().values()) {
+      for (Group.Holder holder : group.holders()) {
+        least = isAbsent.test(holder.matcher()) ? least : Math.min(least, neededBy(holder, group));
+      }
+    }
+    for (Shard shard : plan.shards()) {
+      long up =
+          shard.holders().stream().filter(each -> board.current(each.store()) != null).count();
+      for (Shard.Holder holder : shard.holders()) {
+        if (up < 2 || !isAbsent.test(holder.store())) {
+          least = Math.min(least, neededBy(holder, shard));
+        }
+      }
+    }
+    return least;
+  }
+
+  private long neededBy(Shard.Holder holder, Shard shard) {
+    NodeStatus status = board.last(holder.store());
+    ShardState copy = status == null ? null : status.shard(shard.number(), holder.since());
+    return copy == null ? 0 : copy.durablePosition();
   }
 
   private Hold holdForStore(String store, long position) {

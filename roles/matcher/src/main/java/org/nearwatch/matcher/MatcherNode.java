@@ -70,6 +70,7 @@ public final class MatcherNode implements Node {
     private final DiskMeter disk;
     private final RoomMeter room;
     private final Reclaimer reclaimer;
+    private final Erasure erasure;
     private final Matching matching;
     private final Reconciler reconciler;
     private final PlanFollower plans;
@@ -105,15 +106,8 @@ public final class MatcherNode implements Node {
       reconciler = new Reconciler(env, logs, spec, storage, copies, matching, lastCopies);
       room.countRebuilds(reconciler.rebuilder()::weight);
       long period = Erasure.checkpointMillis(cluster.settings());
-      reclaimer =
-          new Reclaimer(
-              env.loop(),
-              storage,
-              disk,
-              copies,
-              reconciler,
-              period,
-              Erasure.of(cluster.settings()));
+      erasure = Erasure.of(cluster.settings());
+      reclaimer = new Reclaimer(env, storage, disk, copies, reconciler, period, erasure);
       matching.onLeap(folders::leapt);
       matching.holdWhile(reclaimer::holdsFeed);
       matching.mender().countClaims(reconciler::claims);
@@ -140,6 +134,9 @@ public final class MatcherNode implements Node {
       storage.mark().require(cluster);
       if (vouched) {
         folders.follow(plan.losses(), Math.max(reached, cluster.restoredAt()));
+        if (plan.hasStore()) {
+          folders.eraseBy(erasure);
+        }
         planWaits = !plans.isHistoryCurrent() || !runs.hasRuns();
         if (planWaits) {
           return;

@@ -112,6 +112,7 @@ public final class StoreNode implements Node {
       parts.shop.report(status);
       parts.shards.report(status);
       parts.sweeper.report(status);
+      parts.erasure.report(status, copies.values());
     }
   }
 
@@ -119,6 +120,7 @@ public final class StoreNode implements Node {
     final Workshop shop;
     final Shards shards;
     final Sweeper sweeper;
+    final ErasureWatch erasure;
     private final PlanFollower follower;
     private final FeedReader probe;
 
@@ -138,6 +140,7 @@ public final class StoreNode implements Node {
               shop, cluster.logAddresses(), rosters, self, found.files(), copies, this::onProgress);
       follower.onHistory(this::onHistory);
       sweeper = new Sweeper(env, cluster, rosters, self);
+      erasure = new ErasureWatch(shop);
       probe = FeedReader.ofOutlines(env, cluster.logAddresses(), FeedReader.NEWEST, this);
       env.loop().every(REVIEW_MILLIS, this::review);
       env.loop().every(SECOND_MILLIS, this::eachSecond);

@@ -47,6 +47,7 @@ final class Workshop {
     work = new DiskWork(env.loop());
     checkpointMillis = Erasure.checkpointMillis(settings);
     erasure = Erasure.of(settings);
+    folders.eraseBy(erasure);
     reserveBytes = settings.get(Setting.DISK_RESERVE_BYTES);
     env.loop().every(MEASURE_MILLIS, this::measure);
   }

@@ -8,13 +8,17 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.Problem;
 import org.nearwatch.testkit.SimDisk;
@@ -89,17 +93,127 @@ class ErasureTest {
   }
 
   @Test
-  void oldFeedStaysForHoldersThatAreDownAndGoesOnceTheyAreBack() throws IOException {
+  void matchersThatRestartOftenDoNotPutItOff() throws IOException {
+    bazaar.write(Bazaar.withdrawal(1));
+    long deadline = bazaar.world.nowMillis() + ERASE_MILLIS;
+
+    while (bazaar.world.nowMillis() < deadline - ERASE_MILLIS / 20) {
+      cluster.all(Role.MATCHER).forEach(node -> cluster.machine(node).kill());
+      cluster.all(Role.MATCHER).forEach(cluster::start);
+      bazaar.world.runFor(ERASE_MILLIS / 35);
+    }
+
+    assertErased();
+  }
+
+  @Test
+  void oldFeedStaysForMatchersThatAreDownOnlyUntilItMustGo() throws IOException {
     cluster.all(Role.MATCHER).forEach(node -> cluster.machine(node).kill());
     long before = bazaar.feed.end();
     bazaar.write(Bazaar.withdrawal(1));
-    bazaar.world.runFor(ERASE_MILLIS);
+
+    bazaar.world.runFor(ERASE_MILLIS / 2 - 1000);
     assertThat(cluster.all(Role.LOG))
         .allMatch(log -> cluster.log.node(log).oldestPosition() <= before);
-
+    bazaar.world.runFor(ERASE_MILLIS / 2);
+    assertThat(rolesWith(SECRET)).containsExactly(Role.MATCHER);
     bazaar.heal();
     bazaar.world.runFor(ERASE_MILLIS / 2);
+
     assertErased();
+  }
+
+  @Test
+  void oldFeedStaysWhileAShardHasOneCopyUpAndThatIsReported() throws IOException {
+    cluster.all(Role.STORE).stream().skip(1).forEach(node -> cluster.machine(node).kill());
+    long before = bazaar.feed.end();
+    bazaar.write(Bazaar.withdrawal(1));
+
+    bazaar.world.runFor(ERASE_MILLIS - 1000);
+    assertThat(cluster.all(Role.LOG))
+        .allMatch(log -> cluster.log.node(log).oldestPosition() <= before);
+    assertThat(bazaar.problems())
+        .anyMatch(each -> each.startsWith("log-1, log-2, log-3 cannot erase"));
+    bazaar.heal();
+    bazaar.world.runFor(ERASE_MILLIS / 2);
+
+    assertErased();
+  }
+
+  @Test
+  void oldFeedDoesNotStayForOneStoreNodeOfThree() throws IOException {
+    assertThat(cluster.all(Role.STORE)).hasSize(3);
+    cluster.machine(cluster.all(Role.STORE).getFirst()).kill();
+    bazaar.write(Bazaar.withdrawal(1));
+
+    bazaar.world.runFor(ERASE_MILLIS - 1000);
+    assertThat(rolesWith(SECRET)).containsExactly(Role.STORE);
+    bazaar.heal();
+    bazaar.world.runFor(ERASE_MILLIS / 2);
+
+    assertErased();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"STORE", "MATCHER"})
+  void aFullDiskThatKeepsItIsReported(Role role) throws IOException {
+    bazaar.write(Bazaar.withdrawal(1));
+    List<SimDisk> disks =
+        cluster.all(role).stream().map(node -> cluster.machine(node).disk()).toList();
+    disks.forEach(disk -> disk.setCapacityBytes(0));
+
+    bazaar.world.runFor(ERASE_MILLIS - 1000);
+    assertThat(rolesWith(SECRET)).contains(role);
+    assertThat(bazaar.problems())
+        .anyMatch(each -> each.matches(".*" + role.label() + "-.* cannot erase.*"));
+    disks.forEach(disk -> disk.setCapacityBytes(SimDisk.AMPLE_BYTES));
+    bazaar.world.runFor(ERASE_MILLIS / 2);
+
+    assertErased();
+  }
+
+  @Test
+  void filesThatWereSetAsideForAnOperatorGoToo() throws IOException {
+    Map<Role, String> asides =
+        Map.of(Role.LOG, "spare-0000000000000001-", Role.MATCHER, "kept-0-", Role.STORE, "kept-0-");
+    for (NodeSpec node : cluster.all()) {
+      cluster.machine(node).kill();
+      SimDisk disk = cluster.machine(node).disk();
+      for (String name : disk.list()) {
+        if (name.matches("(ticks|bodies|shard)-.*|.*\\.checkpoint")) {
+          disk.link(name, asides.get(node.role()) + name);
+        }
+      }
+    }
+    bazaar.heal();
+    bazaar.write(Bazaar.withdrawal(1));
+
+    bazaar.world.runFor(ERASE_MILLIS / 4);
+    asides.forEach(
+        (role, prefix) ->
+            assertThat(
+                    cluster.all(role).stream()
+                        .flatMap(node -> cluster.machine(node).disk().list().stream()))
+                .anyMatch(name -> name.startsWith(prefix)));
+    bazaar.world.runFor(ERASE_MILLIS * 3 / 4);
+
+    assertErased();
+  }
+
+  @Test
+  void anEndedSubscriptionLeavesEveryDiskToo() throws IOException {
+    String sought = "zqsoughtqz";
+    byte[] record =
+        Records.subscribe(
+            0, 0, 1, sought.getBytes(UTF_8), SubscribeFacts.plain(1, false, 1), new byte[4]);
+    Subscription ended = bazaar.feed.subscription(bazaar.write(new Write(record, null)));
+    bazaar.world.runFor(ERASE_MILLIS / 5);
+    assertThat(rolesWith(sought)).isEqualTo(KEEPERS);
+
+    bazaar.write(new Write(Records.unsubscribe(ended.key), null));
+    bazaar.world.runFor(ERASE_MILLIS - 1000);
+
+    assertThat(rolesWith(sought)).isEmpty();
   }
 
   @Test
@@ -126,6 +240,7 @@ class ErasureTest {
 
   private void assertErased() throws IOException {
     assertThat(rolesWith(SECRET)).isEmpty();
+    assertThat(bazaar.problems()).noneMatch(each -> each.contains("cannot erase"));
     assertThat(rolesWith(LIVE)).contains(Role.MATCHER, Role.STORE);
     assertThat(bazaar.result(nearest)).containsExactly(live);
     assertThat(bazaar.result(bazaar.subscribe(true))).containsExactly(live);

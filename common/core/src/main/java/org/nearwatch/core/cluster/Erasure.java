@@ -15,6 +15,14 @@ public record Erasure(long stepMillis, long rewriteMillis, long feedMillis) {
     return new Erasure(millis / 16, millis / 4, millis / 2);
   }
 
+  /**
+   * For how long files stay that were set aside for an operator. A removed post in them may be half
+   * the time and a step old already.
+   */
+  public long setAsideMillis() {
+    return rewriteMillis + stepMillis;
+  }
+
   /** The time between checkpoints, which keep the feed after them and the posts that they name. */
   public static long checkpointMillis(Settings settings) {
     return Math.min(settings.get(Setting.CHECKPOINT_MILLIS), of(settings).stepMillis);

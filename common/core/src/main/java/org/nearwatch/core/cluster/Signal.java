@@ -53,6 +53,8 @@ public enum Signal {
   DISK_SHEDDING,
   /** What a store node can still write before posts are refused. */
   DISK_LEFT_BYTES,
+  /** 1 while its files keep removed posts that should have been erased by now. */
+  ERASURE_LATE,
   STORED_BYTES,
   SHARDS;
 

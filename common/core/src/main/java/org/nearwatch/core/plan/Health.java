@@ -1,5 +1,6 @@
 package org.nearwatch.core.plan;
 
+import org.nearwatch.core.cluster.Signal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -68,6 +69,7 @@ public final class Health {
     health.oldClusterFiles();
     health.outOfReach();
     health.clocks();
+    health.erasure();
     if (!plan.lanes().isEmpty()) {
       health.downNodes();
       WeakSpots.problems(plan).forEach(words -> health.add(Harm.AT_RISK, words));
@@ -171,6 +173,21 @@ public final class Health {
     boolean tied = time.isTied();
     wrongClocks(clocks.showing(millis -> millis < least), "behind", tied);
     wrongClocks(clocks.showing(millis -> millis > most), "ahead of", tied);
+  }
+
+  private void erasure() {
+    List<String> late =
+        upNodes().stream()
+            .filter(status -> status.get(Signal.ERASURE_LATE) > 0)
+            .map(status -> status.node().name())
+            .toList();
+    if (!late.isEmpty()) {
+      add(
+          Harm.AT_RISK,
+          listed(late)
+              + " cannot erase removed posts within erase_seconds: start or release any store node"
+              + " that is down, and free or replace any disk that is full or failing");
+    }
   }
 
   private void wrongClocks(List<String> nodes, String side, boolean tied) {

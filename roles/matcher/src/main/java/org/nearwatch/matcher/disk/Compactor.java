@@ -51,6 +51,10 @@ final class Compactor {
   private Loop.@Nullable Timer rest;
   private boolean hurried;
   private long rounds;
+
+  /** The files that the round has chosen and not rewritten; -1 until it has chosen. */
+  private int unrewritten;
+
   private long rewrittenBytes;
 
   /** The most that a new file may take. */
@@ -63,6 +67,10 @@ final class Compactor {
 
   boolean isRunning() {
     return done != null;
+  }
+
+  boolean wasComplete() {
+    return unrewritten == 0;
   }
 
   long rewrittenBytes() {
@@ -78,6 +86,7 @@ final class Compactor {
       Runnable ended) {
     record Survey(Census census, List<PositionList> missed, List<Usage> victims, long freeBytes) {}
     done = ended;
+    unrewritten = -1;
     hurried = spreadMillis == 0;
     bodies.setSpared(claims);
     int fileBytes = bodies.fileBytes();
@@ -98,6 +107,7 @@ final class Compactor {
               bodies.replace(survey.census().unneeded(), List.of());
               spareBytes = survey.freeBytes() / FREE_PART;
               victims.addAll(survey.victims());
+              unrewritten = victims.size();
               restMillisAByte =
                   (double) spreadMillis / (double) Math.max(1, neededBytes(survey.victims()));
               bodies.missing().recount();
@@ -175,6 +185,7 @@ final class Compactor {
             rewrite -> {
               rewrittenBytes += rewrite.written().stream().mapToLong(BodySegment::fileBytes).sum();
               bodies.replace(rewrite.copied(), rewrite.written());
+              unrewritten -= rewrite.copied().size();
               rewrite.unread().forEach(bodies.missing()::addAll);
               restAfter(batch);
             },

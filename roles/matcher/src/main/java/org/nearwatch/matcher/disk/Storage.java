@@ -417,6 +417,11 @@ public final class Storage {
     compactor.hurry();
   }
 
+  /** Whether the last round rewrote every file that it chose. */
+  public boolean wasCompactionComplete() {
+    return compactor.wasComplete();
+  }
+
   public boolean isCompacting() {
     return compactor.isRunning();
   }

@@ -2,7 +2,9 @@ package org.nearwatch.matcher.saving;
 
 import org.nearwatch.core.cluster.Erasure;
 import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.cluster.Trouble;
+import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.matcher.Reconciler;
 import org.nearwatch.matcher.copy.Copies;
@@ -53,8 +55,7 @@ public final class Reclaimer {
   private final Copies copies;
   private final Reconciler reconciler;
   private final long periodMillis;
-  private final Erasure erasure;
-  private long eraseAtMillis;
+  private final ErasingRounds erasing;
 
   /** These two are counts of {@code storedBytes}. */
   private long settledBytes;
@@ -69,28 +70,25 @@ public final class Reclaimer {
   private long fallBacks;
 
   public Reclaimer(
-      Loop loop,
+      Env env,
       Storage storage,
       DiskMeter disk,
       Copies copies,
       Reconciler reconciler,
       long periodMillis,
       Erasure erasure) {
-    this.loop = loop;
+    loop = env.loop();
     this.storage = storage;
     this.disk = disk;
     this.copies = copies;
     this.reconciler = reconciler;
     this.periodMillis = periodMillis;
-    this.erasure = erasure;
+    erasing = new ErasingRounds(env, erasure);
 
     unstuckAtMillis = loop.nowMillis();
     // Each matcher compacts at its own time, so that the work never comes in a wave.
     long lead = loop.random().nextLong(periodMillis);
     compactedAtMillis = loop.nowMillis() - lead;
-    // It cannot know when it last erased, so it does so in the second half of its first step.
-    double share = 1 - 0.5 * (double) lead / (double) periodMillis;
-    eraseAtMillis = loop.nowMillis() + (long) (share * (double) erasure.stepMillis());
   }
 
   /** Storing this much ends a period, however little time has passed. */
@@ -122,6 +120,9 @@ public final class Reclaimer {
   /** {@code mayCompact} is false while a checkpoint relies on bodies that nothing claims. */
   void review(boolean mayCompact) {
     disk.trimBallast();
+    if (reconciler.hasPlan() && reconciler.plan().hasStore()) {
+      erasing.review();
+    }
     if (!storage.isCompacting()) {
       // Until the log has vouched for the disk, it may have to go back to an earlier release.
       if (mayCompact && reconciler.hasPlan() && isCompactionDue()) {
@@ -169,10 +170,7 @@ public final class Reclaimer {
     hasNewGarbage = false;
     boolean urgent = isShort();
     Thoroughness thoroughness = urgent ? Thoroughness.SHORT_OF_SPACE : Thoroughness.USUAL;
-    if (reconciler.plan().hasStore() && loop.nowMillis() >= eraseAtMillis) {
-      thoroughness = Thoroughness.ERASING;
-      eraseAtMillis = loop.nowMillis() + erasure.rewriteMillis();
-    }
+    boolean erases = erasing.begin();
     if (reconciler.plan().hasStore()) {
       // The stock, and what a dropped copy left, could otherwise stay in memory for any time.
       storage.bodies().seal();
@@ -180,9 +178,14 @@ public final class Reclaimer {
     storage.compact(
         copies.needs(),
         isShedding() ? Claims.NONE : reconciler.claims(),
-        thoroughness,
+        erases ? Thoroughness.ERASING : thoroughness,
         urgent ? 0 : (long) (SPREAD * (double) periodMillis),
-        () -> settledBytes = Math.max(settledBytes, settling));
+        () -> {
+          settledBytes = Math.max(settledBytes, settling);
+          if (erases && storage.wasCompactionComplete()) {
+            erasing.onComplete();
+          }
+        });
   }
 
   private boolean isShort() {
@@ -224,6 +227,7 @@ public final class Reclaimer {
 
   public void report(NodeStatus.Builder status) {
     status.figure("disk_fallbacks_total", fallBacks);
+    status.figure(Signal.ERASURE_LATE, erasing.areLate() ? 1 : 0);
     if (isShedding()) {
       status.trouble(
           Trouble.Harm.AT_RISK,

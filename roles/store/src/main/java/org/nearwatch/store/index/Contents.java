@@ -357,6 +357,11 @@ public final class Contents {
     return files(runs);
   }
 
+  /** The files that keep a doc which is gone. */
+  public List<SegmentFile> unerased() {
+    return files(runs.stream().filter(run -> run.states.gone() > 0).toList());
+  }
+
   static List<SegmentFile> files(List<Run> runs) {
     return segments(runs).stream().map(segment -> segment.file).toList();
   }
