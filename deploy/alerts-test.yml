@@ -132,6 +132,23 @@ tests:
           - { labels: '{alertname="NearwatchResultsLate"}', value: 1 }
           - { labels: '{alertname="NearwatchNodeDown",node="r"}', value: 1 }
 
+  - name: a target's node label hides that a node is down, and erasure is late
+    interval: 1m
+    input_series:
+      - { series: nearwatch_cluster_healthy, values: 0x60 }
+      - *logLeads
+      - *plannerLeads
+      - { series: 'nearwatch_node_up{node="machine",exported_node="g"}', values: 1x60 }
+      - { series: 'nearwatch_node_up{node="machine",exported_node="s"}', values: 0x60 }
+      - { series: 'nearwatch_node_erasure_late{node="machine",exported_node="l1"}', values: 1x60 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 1h
+        exp_samples:
+          - { labels: '{alertname="NearwatchUnhealthy"}', value: 1 }
+          - { labels: '{alertname="NearwatchLabelsReplaced"}', value: 1 }
+          - { labels: '{alertname="NearwatchErasureLate",node="machine"}', value: 1 }
+
   - name: a certificate ends in three weeks
     interval: 1m
     input_series:

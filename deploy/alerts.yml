@@ -96,6 +96,17 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "All nodes are up, but `nearwatch status` names a problem." }
 
+      - alert: NearwatchErasureLate
+        expr: max by (node) (nearwatch_node_erasure_late) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.node }} cannot erase removed posts in time." }
+
+      - alert: NearwatchLabelsReplaced
+        expr: count(nearwatch_node_up{exported_node!=""} or nearwatch_node_up{exported_role!=""}) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "Alerts about nodes cannot fire until the scrape has honor_labels." }
+
       - alert: NearwatchNodeLagging
         expr: max by (node) (nearwatch_node_route_lag_millis > 2000 or nearwatch_node_lag_millis > 2000)
         for: 5m

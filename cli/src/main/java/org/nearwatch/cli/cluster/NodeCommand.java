@@ -72,7 +72,7 @@ public final class NodeCommand implements Callable<Integer> {
       names = "--log",
       split = ",",
       paramLabel = "NAME=HOST:PORT",
-      description = "All the log nodes, if there is no file.")
+      description = "All the log nodes, if there is no file. It then takes their settings.")
   Map<String, String> logs = new LinkedHashMap<>();
 
   @Option(names = "--without", hidden = true, arity = "0..1")
@@ -102,8 +102,11 @@ public final class NodeCommand implements Callable<Integer> {
     }
     OwnAddress.HERE.check(self, cluster.nodes());
     Thread.setDefaultUncaughtExceptionHandler((_, cause) -> stop(cause));
-    new Wiring(cluster, self, dir, keys(keysDir, self), file.allowedOrigins())
-        .start(NodeCommand::stop, null);
+    Keys keys = keys(keysDir, self);
+    if (clusterFile == null) {
+      cluster = new ClusterSpec(cluster.nodes(), LogSettings.await(cluster, self, keys));
+    }
+    new Wiring(cluster, self, dir, keys, file.allowedOrigins()).start(NodeCommand::stop, null);
     // Every other end halts, and has given its reason.
     Runtime.getRuntime().addShutdownHook(new Thread(NodeCommand::saySignalled));
     new CountDownLatch(1).await();

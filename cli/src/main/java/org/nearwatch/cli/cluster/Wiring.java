@@ -156,6 +156,9 @@ record Wiring(
     claim.announce(
         status -> {
           measured.report(status);
+          if (self.role() == Role.LOG) {
+            cluster.settings().report(status);
+          }
           status.version(version).unanswered(runtime.unanswered());
           if (certifiedUntil != null) {
             status.figure("certificate_end_seconds", (double) certifiedUntil.getEpochSecond());

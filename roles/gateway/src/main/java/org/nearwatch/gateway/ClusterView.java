@@ -1,8 +1,10 @@
 package org.nearwatch.gateway;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.nearwatch.core.cluster.NodeSpec;
@@ -14,6 +16,7 @@ import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Releasing;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.plan.Upgrade;
+import org.nearwatch.core.plan.WeakSpots;
 
 /**
  * The cluster as one gateway saw it at one moment. It may be handed to another thread.
@@ -24,6 +27,7 @@ import org.nearwatch.core.plan.Upgrade;
  * @param fresh this gateway's results are as recent as a healthy cluster promises
  * @param eventTimes when this gateway heard of the plan's events, by position
  * @param newestLevel the highest format level that this gateway knows
+ * @param listed the nodes in its cluster file
  */
 public record ClusterView(
     Plan plan,
@@ -33,7 +37,8 @@ public record ClusterView(
     List<Integer> lost,
     boolean fresh,
     Map<Long, Instant> eventTimes,
-    int newestLevel) {
+    int newestLevel,
+    List<NodeSpec> listed) {
   /** The end of the feed, as far as anyone has said. */
   public long position() {
     long reported =
@@ -47,6 +52,22 @@ public record ClusterView(
   /** What keeps the cluster from being healthy, the worst first. */
   public List<String> problems() {
     return Health.problems(plan, roster, offers, lost, fresh);
+  }
+
+  /** What an operator should know, though it may be meant. */
+  public List<String> warnings() {
+    List<String> warnings = new ArrayList<>(WeakSpots.warnings(plan));
+    upgrade().warning().ifPresent(warnings::add);
+    Set<String> known = nodes().keySet();
+    List<String> absent =
+        listed.stream().map(NodeSpec::name).filter(name -> !known.contains(name)).toList();
+    if (!absent.isEmpty()) {
+      warnings.add(
+          Health.are(absent)
+              + " in the file that this gateway started with, but not in the cluster: start each,"
+              + " unless it has left on purpose");
+    }
+    return warnings;
   }
 
   /** What keeps a member from being safe to stop. */

@@ -79,6 +79,7 @@ public final class GatewayNode implements Node {
   private final Loop loop;
   private final FormatLevel level;
   private final NodeSpec self;
+  private final List<NodeSpec> inFile;
   private final FeedWriter writer;
   private final HistoryGuard history;
   private final LateWrites lateWrites;
@@ -126,6 +127,7 @@ public final class GatewayNode implements Node {
     this.loop = env.loop();
     level = env.level();
     this.self = self;
+    inFile = cluster.nodes();
     int listed = cluster.withRole(Role.GATEWAY).indexOf(self);
     writer = new FeedWriter(env, cluster.logAddresses());
     history = new HistoryGuard(loop, writer, this::dropResults);
@@ -424,7 +426,8 @@ public final class GatewayNode implements Node {
         lostGroups.lost(),
         freshness.isProven(),
         eventTimes.byPosition(),
-        level.newest());
+        level.newest(),
+        inFile);
   }
 
   /** Why a load balancer should send nothing here, or null if it may. */

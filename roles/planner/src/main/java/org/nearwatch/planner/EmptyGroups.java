@@ -28,8 +28,7 @@ final class EmptyGroups {
 
   private EmptyGroups(Layout layout) {
     this.layout = layout;
-    matchers =
-        layout.matchers.stream().filter(matcher -> !matcher.draining && !matcher.dead).toList();
+    matchers = layout.matchers.stream().filter(matcher -> !matcher.draining && matcher.up).toList();
     dealt = new int[layout.matchers.size()];
   }
 

@@ -38,6 +38,26 @@ final class Membership {
     return steps;
   }
 
+  /**
+   * The steps that take in the listed nodes which a new or restored cluster has not heard of. They
+   * then count as down until they start or are forgotten, like any other that should be there.
+   */
+  static List<Step> expecting(List<NodeSpec> listed, Plan plan, Roster roster) {
+    return listed.stream()
+        .filter(node -> !roster.isUp(node.name()) && !isExpected(node, plan))
+        .filter(node -> node.role() != Role.STORE || !plan.barsStores())
+        .<Step>map(node -> new Step.PutMember(new Member(node, false)))
+        .toList();
+  }
+
+  private static boolean isExpected(NodeSpec node, Plan plan) {
+    Member member = plan.members().get(node.name());
+    return member != null
+        && (member.node().role() != node.role()
+            || !member.node().address().equals(Address.NOWHERE)
+            || !isIdle(plan, member));
+  }
+
   /** A new log node counts towards no majority until the log has taken it in. */
   private static boolean awaitsTheLog(NodeStatus status, SortedMap<String, Member> members) {
     NodeSpec node = status.node();

@@ -36,6 +36,7 @@ final class PlannedMatcher {
   final List<PlannedGroup> groups = new ArrayList<>();
 
   boolean reporting;
+  boolean up;
   boolean dead;
 
   /** It can give copies away, but could store none. */

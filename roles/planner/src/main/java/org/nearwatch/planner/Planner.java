@@ -136,15 +136,24 @@ public final class Planner {
       grownTo = -1;
       return roster.isUp(self) && shouldTakeOver(plan) ? takeOver(plan, roster) : Decision.NOTHING;
     }
-    List<Step> members = Membership.steps(plan, roster, List.of(), liveness);
+    List<Step> members = memberSteps(plan, roster);
     return members.isEmpty() ? place(plan, roster, nowMillis) : propose(plan, members);
   }
 
   /** The same change admits this planner, since one that is no member is deposed at once. */
   private Decision takeOver(Plan plan, Roster roster) {
-    List<Step> steps = new ArrayList<>(Membership.steps(plan, roster, List.of(), liveness));
+    List<Step> steps = memberSteps(plan, roster);
     steps.add(new Step.SetPlanner(self));
     return propose(plan, steps);
+  }
+
+  private List<Step> memberSteps(Plan plan, Roster roster) {
+    List<Step> steps = new ArrayList<>(Membership.steps(plan, roster, List.of(), liveness));
+    if (plan.withRole(Role.LOG).isEmpty()) {
+      // Only a restore leaves a plan so.
+      steps.addAll(Membership.expecting(cluster.nodes(), plan, roster));
+    }
+    return steps;
   }
 
   private boolean shouldTakeOver(Plan plan) {
@@ -187,6 +196,7 @@ public final class Planner {
     steps.add(new Step.SetCopies(layout.copies));
     steps.addAll(Upgrade.foundingSteps(roster));
     steps.addAll(layout.steps);
+    steps.addAll(Membership.expecting(cluster.nodes(), founded, roster));
     grownTo = 0;
     lastCalm = now;
     return propose(plan, steps);

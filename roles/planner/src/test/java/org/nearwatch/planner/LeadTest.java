@@ -55,6 +55,19 @@ class LeadTest {
     assertThat(rig.plan.members()).containsKey("idle");
   }
 
+  @Test
+  void aRestoredClusterMissesAListedNodeThatNeverStarts() {
+    Rig rig = Rig.settled(4);
+    rig.down.add("r0");
+    rig.plan.nodes().stream()
+        .filter(node -> node.role() != Role.MATCHER)
+        .forEach(node -> rig.change(new Step.RemoveMember(node.name())));
+
+    rig.run(5);
+
+    assertThat(rig.plan.members()).containsKey("r0");
+  }
+
   private static Step unplaced(String name) {
     var node = new NodeSpec(name, Role.MATCHER, "elsewhere", Address.NOWHERE, 0);
     return new Step.PutMember(new Member(node, false));

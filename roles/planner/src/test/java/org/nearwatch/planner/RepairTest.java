@@ -31,6 +31,11 @@ class RepairTest {
     assertThat(rig.plan.lanes()).isEmpty();
     rig.run(2);
     assertThat(rig.plan.lanes()).hasSizeGreaterThan(1);
+    assertThat(rig.plan.groups().values()).noneMatch(group -> group.matchers().contains("m3"));
+    assertThat(rig.plan.members()).as("so that it counts as down").containsKey("m3");
+
+    rig.change(new Step.RemoveMember("m3"));
+    rig.run(10);
     assertThat(rig.plan.members()).doesNotContainKey("m3");
 
     rig.down.clear();

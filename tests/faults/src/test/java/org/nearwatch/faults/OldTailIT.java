@@ -17,13 +17,14 @@ class OldTailIT {
     Path untouched = Programs.freshFolder("old-tail-untouched");
     run("tar", "-xzf", FIXTURE, "-C", dir);
     run("tar", "-xzf", FIXTURE, "-C", untouched);
-    // It ends before it listens or connects.
+    // It ends before it listens.
     List<String> node =
         List.of(
             "node",
             "--name=log-1",
             "--dir=" + dir.resolve("log-1"),
-            "--log=log-1=127.0.0.1:14020,log-2=127.0.0.1:14040,log-3=127.0.0.1:14060");
+            "--log=log-1=127.0.0.1:%d,log-2=127.0.0.1:%d,log-3=127.0.0.1:%d"
+                .formatted(Cluster.PORT + 20, Cluster.PORT + 40, Cluster.PORT + 60));
     Path output = untouched.resolveSibling("old-tail.log");
     Process process = Programs.nearwatch(node).redirectOutput(output.toFile()).start();
     try {

@@ -29,7 +29,7 @@ final class Bazaar {
   /** About 1.1 km. */
   private static final int STEP_E7 = 100_000;
 
-  final SimWorld world = new SimWorld(1);
+  final SimWorld world;
   final Cluster cluster;
   final Feed feed;
   final Readers readers;
@@ -42,6 +42,12 @@ final class Bazaar {
 
   /** Groups stay as they are, and the log keeps all of the feed, unless {@code changed} says so. */
   Bazaar(UnaryOperator<Settings> changed) {
+    this(1, changed);
+  }
+
+  /** The seed decides the numbers of nodes. */
+  Bazaar(long seed, UnaryOperator<Settings> changed) {
+    world = new SimWorld(seed);
     Dice dice = new Dice(world.random().split());
     Trace trace = new Trace(world);
     Settings settings =

@@ -26,6 +26,7 @@ import org.nearwatch.testkit.SimDisk;
 /** A removed post leaves every file in time, though nobody writes. */
 class ErasureTest {
   private static final long ERASE_MILLIS = 300_000;
+  private static final long THREE_STORES = 3;
 
   /** In the words and in the data of the post that is withdrawn. */
   private static final String SECRET = "zqsecretqz";
@@ -35,6 +36,7 @@ class ErasureTest {
 
   private final Bazaar bazaar =
       new Bazaar(
+          THREE_STORES,
           settings ->
               settings
                   .with(Setting.ERASE_SECONDS, ERASE_MILLIS / 1000)
@@ -134,7 +136,7 @@ class ErasureTest {
         .allMatch(log -> cluster.log.node(log).oldestPosition() <= before);
     assertThat(bazaar.problems())
         .anyMatch(each -> each.startsWith("log-1, log-2, log-3 cannot erase"));
-    bazaar.heal();
+    cluster.all().forEach(cluster::start);
     bazaar.world.runFor(ERASE_MILLIS / 2);
 
     assertErased();

@@ -49,7 +49,7 @@ class ReturningWitnessTest {
     run.write(20);
 
     run.goBack(old, logs);
-    logs.forEach(log -> cluster.machine(log).jumpWallClock(-HOUR_MILLIS));
+    cluster.all().forEach(node -> cluster.machine(node).jumpWallClock(-HOUR_MILLIS));
     logs.forEach(cluster::start);
     run.runFor(3000);
     run.forceOn();

@@ -85,6 +85,11 @@ public record NodeStatus(
     return said == null ? otherwise : said;
   }
 
+  /** See {@link Settings#reportedIn}. */
+  @Nullable Double setting(Setting setting) {
+    return figures.get(Settings.FIGURE + setting.label());
+  }
+
   /** Its copy of a shard, if it knows that it has held that since this plan record. */
   public @Nullable ShardState shard(int number, long since) {
     return shards.stream()

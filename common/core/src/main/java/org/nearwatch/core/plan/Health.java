@@ -1,6 +1,5 @@
 package org.nearwatch.core.plan;
 
-import org.nearwatch.core.cluster.Signal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -17,6 +16,7 @@ import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.PresenceReporter;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Roster;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.cluster.Trouble.Harm;
 
@@ -71,6 +71,7 @@ public final class Health {
     health.clocks();
     health.erasure();
     if (!plan.lanes().isEmpty()) {
+      health.unjoinedLogs();
       health.downNodes();
       WeakSpots.problems(plan).forEach(words -> health.add(Harm.AT_RISK, words));
       health.missingZones();
@@ -139,6 +140,30 @@ public final class Health {
           ("%s running with a cluster file that lacks some of the %d log nodes: restart each with"
                   + " the new file. No further log node joins until then")
               .formatted(are(unaware), logs));
+    }
+  }
+
+  /**
+   * A new log node is no member until it has joined, so only the cluster files show its absence.
+   */
+  private void unjoinedLogs() {
+    int members = plan.withRole(Role.LOG).size();
+    int listed =
+        upNodes().stream()
+            .mapToInt(each -> (int) each.get(Signal.LOG_NODES_LISTED))
+            .max()
+            .orElse(0);
+    if (listed > members && !feedStopped) {
+      List<String> down =
+          roster.sightings().values().stream()
+              .filter(each -> !each.up() && each.status().node().role() == Role.LOG)
+              .map(each -> each.status().node().name())
+              .filter(name -> !plan.members().containsKey(name))
+              .toList();
+      add(
+          Harm.AT_RISK,
+          "only %d of the cluster file's %d log nodes have joined%s: the log survives fewer failures until all have"
+              .formatted(members, listed, down.isEmpty() ? "" : ", and " + are(down) + " down"));
     }
   }
 
@@ -414,7 +439,8 @@ public final class Health {
     return groups + " of " + plan.groups().size() + " groups";
   }
 
-  static String are(List<String> names) {
+  /** Such as "a is", or "a, b and 3 more are". */
+  public static String are(List<String> names) {
     return listed(names) + (names.size() == 1 ? " is" : " are");
   }
 

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.cluster.Trouble.Harm;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.wire.WireReader;
@@ -41,6 +42,23 @@ class ProblemsTest {
     for (String name : scene.plan.members().keySet()) {
       scene.hear(name, status -> status.ready(false).liveGroups(new int[0]));
     }
+  }
+
+  @Test
+  void aGrowthIsNotDoneUntilEveryListedLogNodeHasJoined() {
+    scene.put("log-d", Role.LOG, "d");
+    scene.hear("log-d", status -> status.figure(Signal.LOG_NODES_LISTED, 5));
+    assertThat(scene.problems(true))
+        .singleElement()
+        .asString()
+        .startsWith("only 4 of the cluster file's 5 log nodes have joined:");
+
+    scene.put("log-e", Role.LOG, "e");
+    assertThat(scene.problems(true)).isEmpty();
+
+    scene.stop("log-e");
+    scene.apply(new Step.RemoveMember("log-e"));
+    assertThat(scene.problems(true)).singleElement().asString().contains("log-e is down");
   }
 
   @Test

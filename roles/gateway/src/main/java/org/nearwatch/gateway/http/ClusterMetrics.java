@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Roster;
+import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.plan.ShardCopies;
 import org.nearwatch.gateway.ClusterView;
 
@@ -89,7 +90,9 @@ final class ClusterMetrics {
   }
 
   private static String help(String name) {
-    return HELP.getProperty(name.substring(name.indexOf('_') + 1), "It has no description.");
+    String key = name.substring(name.indexOf('_') + 1);
+    String settings = "node_" + Settings.FIGURE;
+    return HELP.getProperty(key.startsWith(settings) ? settings : key, "It has no description.");
   }
 
   private static Properties readHelp() {

@@ -24,7 +24,6 @@ import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Shard;
 import org.nearwatch.core.plan.Split;
 import org.nearwatch.core.plan.Upgrade;
-import org.nearwatch.core.plan.WeakSpots;
 import org.nearwatch.gateway.ClusterView;
 
 /** Renders {@code /v1/cluster} and {@code /v1/plan}. */
@@ -67,9 +66,8 @@ public final class ClusterJson {
     root.put("copies", plan.copies()).put("paused", plan.paused());
     problems.forEach(root.putArray("problems")::add);
     view.lost().forEach(root.putArray("lost_groups")::add);
-    WeakSpots.warnings(plan).forEach(root.putArray("warnings")::add);
+    view.warnings().forEach(root.putArray("warnings")::add);
     Upgrade upgrade = view.upgrade();
-    upgrade.warning().ifPresent(root.withArrayProperty("warnings")::add);
     root.put("format_level", upgrade.level()).put("upgrading", upgrade.isUnfinished());
     ArrayNode nodes = root.putArray("nodes");
     view.nodes().values().forEach(node -> node(nodes.addObject(), node, view));

@@ -90,7 +90,8 @@ final class TestCluster implements AutoCloseable {
     log = new SimLog(world, settings);
     log.awaitReady();
     List<Step> steps = new ArrayList<>();
-    for (NodeSpec member : List.of(GATEWAY, MATCHER, LOST, log.specs().getFirst())) {
+    for (NodeSpec member :
+        Stream.concat(Stream.of(GATEWAY, MATCHER, LOST), log.specs().stream()).toList()) {
       steps.add(new Step.PutMember(new Member(member, false)));
     }
     steps.add(new Step.AddLane(new Branch.Leaf(1), List.of(List.of(MATCHER.name()))));

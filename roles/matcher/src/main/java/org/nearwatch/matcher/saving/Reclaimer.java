@@ -182,7 +182,8 @@ public final class Reclaimer {
         urgent ? 0 : (long) (SPREAD * (double) periodMillis),
         () -> {
           settledBytes = Math.max(settledBytes, settling);
-          if (erases && storage.wasCompactionComplete()) {
+          // A checkpoint that cannot be replaced still needs the posts that have left since.
+          if (erases && storage.wasCompactionComplete() && !storage.isFailing()) {
             erasing.onComplete();
           }
         });
