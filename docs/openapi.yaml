@@ -465,6 +465,23 @@ paths:
         "431": { $ref: "#/components/responses/LongHeaders" }
         "503": { $ref: "#/components/responses/Unavailable" }
         default: { $ref: "#/components/responses/Other" }
+  /v1/cluster/dismiss-loss:
+    post:
+      operationId: dismissLoss
+      summary: End the report of a lost history, until a client proves one again
+      security: [{ operate: [] }]
+      responses:
+        "200":
+          description: The change is in the feed.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Change" } } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/NoCredential" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "409": { $ref: "#/components/responses/Conflict" }
+        "429": { $ref: "#/components/responses/Busy" }
+        "431": { $ref: "#/components/responses/LongHeaders" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+        default: { $ref: "#/components/responses/Other" }
   /v1/planner/pause:
     post:
       operationId: pausePlanner
@@ -771,6 +788,7 @@ components:
     Fence: { type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._:-]{0,127}@[0-9]{1,16}$", description: A source and a position. }
     Strings: { type: array, items: { type: string } }
     Expiry: { type: string, format: date-time, description: When the post leaves. It needs a store. }
+    LifeEnd: { type: string, format: date-time, description: "When `post_lifetime_seconds` removes the post. An equal put does not renew it." }
     Value: { type: [number, boolean, string], description: A string has at most 128 bytes. }
     Attributes: { type: object, maxProperties: 32, additionalProperties: { $ref: "#/components/schemas/Value" } }
     Range:
@@ -914,6 +932,7 @@ components:
         position: { $ref: "#/components/schemas/Position" }
         replaced: { $ref: "#/components/schemas/Position", description: "Of a put: the position of the post that it replaced." }
         removed: { type: boolean, description: "Of a withdrawal: whether a post was live." }
+        lifetime_expires_at: { $ref: "#/components/schemas/LifeEnd" }
         duplicate: { const: true }
     Epoch:
       type: object
@@ -944,7 +963,9 @@ components:
         full: { type: boolean, description: "In a line of a batch: the log's disks are full, and still take unsubscribes that come by themselves." }
     LivePost:
       unevaluatedProperties: false
-      allOf: [{ $ref: "#/components/schemas/StoredPostFields" }]
+      allOf:
+        - { $ref: "#/components/schemas/StoredPostFields" }
+        - { type: object, properties: { lifetime_expires_at: { $ref: "#/components/schemas/LifeEnd" } } }
     Match:
       unevaluatedProperties: false
       allOf:

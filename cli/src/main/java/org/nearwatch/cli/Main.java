@@ -70,6 +70,7 @@ public final class Main {
           GiveUpCommand.class,
           OperatorCommand.Planner.class,
           OperatorCommand.Finalize.class,
+          OperatorCommand.DismissLoss.class,
           HelpCommand.class);
 
   private Main() {}

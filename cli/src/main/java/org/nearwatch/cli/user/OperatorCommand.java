@@ -149,6 +149,21 @@ public abstract class OperatorCommand implements Callable<Integer> {
     }
   }
 
+  /** {@code nearwatch dismiss-loss}. */
+  @Command(
+      name = "dismiss-loss",
+      description = {
+        "End the report that a client has come from a history which the log lacks.",
+        "Use it if that was a copy of the cluster. The next such client brings the report back."
+      })
+  public static final class DismissLoss extends OperatorCommand {
+    @Override
+    String carryOut(Nearwatch client) throws InterruptedException {
+      client.call("POST", "/v1/cluster/dismiss-loss");
+      return "no lost history is reported now";
+    }
+  }
+
   /** {@code nearwatch planner}. */
   @Command(name = "planner", description = "Pause or resume splits, merges and balancing.")
   public static final class Planner extends OperatorCommand {

@@ -280,10 +280,10 @@ public final class GatewayNode implements Node {
     FairShare.Log log = (run, answered) -> send(run, noRoom, answered);
     shares.send(
         payer,
-        expiries.dated(writes, plans.plan()),
+        writes,
         beganMillis,
         isAwaited,
-        (piece, answered) -> editor.send(piece, beganMillis, isAwaited, log, answered),
+        (piece, answered) -> editor.send(expiries.dated(piece, plans.plan()), beganMillis, isAwaited, log, answered),
         admits ? room.charge(price, writer::position, done) : done);
     return null;
   }
@@ -514,6 +514,7 @@ public final class GatewayNode implements Node {
   private void reviewGroups() {
     Roster heard = roster.roster();
     time.review(heard.clocks().timeOf(plans.plan().nodes()));
+    history.lost.record(plans.plan(), changer);
     shares.read(heard);
     fullDisks.review(plans.plan(), heard);
     storeLag.review(plans.plan(), heard, writer.position(), loop.nowMillis());
@@ -604,6 +605,7 @@ public final class GatewayNode implements Node {
   }
 
   private void follow(Plan plan) {
+    history.lost.follow(plan);
     byte[] secret = plans.sealKey();
     if (seal == null && secret != null) {
       seal = history.unlock(secret);

@@ -51,7 +51,7 @@ public final class HistoryGuard implements Seal.Origins {
   private final Loop loop;
   private final FeedWriter writer;
   private final Runnable startOver;
-  private final LostHistory lost = new LostHistory();
+  final LostHistory lost = new LostHistory();
 
   /** Ids' tags that the log has been asked about. They are sealed, so there is one to a run. */
   private final Set<Integer> settled = ConcurrentHashMap.newKeySet();
@@ -137,7 +137,7 @@ public final class HistoryGuard implements Seal.Origins {
     Start wanted = new Start(resume.position(), resume.knownAt(), false);
     Start whole = new Start(resume.knownAt() == 0 ? resume.position() : seen, 0, false);
     if (resume.run() == null) {
-      return isPastTheEnd(resume.knownAt(), asked) ? whole : wanted;
+      return mayBeLost(resume.knownAt(), asked) ? whole : wanted;
     }
     // A client that names no last position may hold results from anywhere in its run.
     boolean openEnded = resume.position() == GatewayNode.NEWEST && resume.knownAt() > 0;
@@ -150,12 +150,17 @@ public final class HistoryGuard implements Seal.Origins {
   /** Whether a reader must not go on after a position. Call it within {@link #attempt}. */
   public boolean isLost(Resume resume, Asked asked) {
     if (resume.run() == null) {
-      return isPastTheEnd(resume.position(), asked);
+      return mayBeLost(resume.position(), asked);
     }
     if (asked == Asked.UNANSWERED) {
       throw unsure;
     }
     return hasLeft(resume.run(), resume.position(), /* openEnded= */ false, asked);
+  }
+
+  /** Of a position that came with no run. Once one client has proved a loss, any may be of it. */
+  private boolean mayBeLost(long position, Asked asked) {
+    return (position > 0 && lost.isProven(history)) || isPastTheEnd(position, asked);
   }
 
   private boolean isPastTheEnd(long position, Asked asked) {
@@ -239,6 +244,6 @@ public final class HistoryGuard implements Seal.Origins {
   }
 
   void report(NodeStatus.Builder status) {
-    lost.report(status, history, loop.nowMillis());
+    lost.report(status, history);
   }
 }

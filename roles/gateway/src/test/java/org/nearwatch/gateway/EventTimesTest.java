@@ -43,6 +43,7 @@ class EventTimesTest {
         events,
         empty.losses(),
         List.of(),
-        FormatLevel.FIRST);
+        FormatLevel.FIRST,
+        0);
   }
 }

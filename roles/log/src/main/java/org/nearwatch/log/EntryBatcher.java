@@ -86,6 +86,7 @@ final class EntryBatcher {
       int bytes,
       @Nullable NodeStatus suspicion) {}
 
+  private final EntryClock clock;
   private final Loop loop;
   private final FormatLevel level;
   private final Consensus consensus;
@@ -123,6 +124,7 @@ final class EntryBatcher {
 
   EntryBatcher(
       Env env,
+      EntryClock clock,
       Consensus consensus,
       Settings settings,
       BooleanSupplier needsSealKey,
@@ -134,6 +136,7 @@ final class EntryBatcher {
     this.feedEnd = feedEnd;
     this.forgotten = forgotten;
     this.shortfall = shortfall;
+    this.clock = clock;
     this.loop = env.loop();
     level = env.level();
     this.consensus = consensus;
@@ -304,7 +307,7 @@ final class EntryBatcher {
       requests.add(waiting.removeFirst());
     }
     waitingBytes -= bytes;
-    WireWriter entry = Entry.begin(nextId, loop.wallMillis(), rules, bytes, level.current());
+    WireWriter entry = Entry.begin(nextId, clock.millis(), rules, bytes, level.current());
     entry.u8(Entry.Item.RUN.ordinal()).i64(run);
     if (needsSealKey.getAsBoolean()) {
       byte[] key = new byte[ClusterKey.SECRET_BYTES];

@@ -37,6 +37,7 @@ public final class LogNode implements Node {
   private final Env env;
   private final Rules rules;
   private final PresenceBoard board;
+  private final EntryClock clock;
   private final List<String> otherLogs;
   private final Hosts hosts;
   private final DiskSpace space;
@@ -77,6 +78,7 @@ public final class LogNode implements Node {
             .filter(name -> !name.equals(self.name()))
             .toList();
     hosts = new Hosts(spec, self, board);
+    clock = new EntryClock(env.loop(), board, spec.nodes());
     backlog = new RaftRetention(spec.settings());
     trimming = new Trimming(board, spec);
     erasure = new FeedErasure(env, Erasure.of(spec.settings()), board, trimming);
@@ -93,6 +95,7 @@ public final class LogNode implements Node {
     gatherer =
         new EntryBatcher(
             env,
+            clock,
             consensus,
             spec.settings(),
             this::needsSealKey,
@@ -342,7 +345,7 @@ public final class LogNode implements Node {
     @Override
     public byte[] leapEntry() {
       NodeStatus furthest = board.furthest();
-      return Entry.leap(env.loop().wallMillis(), rules, furthest == null ? 0 : furthest.position());
+      return Entry.leap(clock.millis(), rules, furthest == null ? 0 : furthest.position());
     }
 
     @Override

@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.feed.Outcome;
@@ -124,6 +125,23 @@ class RollbacksTest {
     all.forEach(receipt -> judge(node, receipt));
     assertThat(cluster.status(node).figures())
         .containsEntry("lost_history", all.size() > kept.size() ? 1.0 : 0.0);
+    if (all.size() > kept.size()) {
+      assertReportOutlastsTheGateways(node);
+    }
+  }
+
+  private void assertReportOutlastsTheGateways(NodeSpec node) {
+    world.runFor(2000);
+    cluster.all(Role.GATEWAY).forEach(each -> cluster.machine(each).kill());
+    cluster.all(Role.GATEWAY).forEach(cluster::start);
+    world.await(
+        "the report", LIMIT_MILLIS, () -> cluster.status(node).figures().get("lost_history") > 0);
+
+    cluster.call(
+        node,
+        gateway -> gateway.changePlan(_ -> List.of(new Step.SetLostHistory(0)), _ -> {}, _ -> {}));
+    world.await(
+        "its end", LIMIT_MILLIS, () -> cluster.status(node).figures().get("lost_history") == 0);
   }
 
   private void judge(NodeSpec node, Receipt receipt) {

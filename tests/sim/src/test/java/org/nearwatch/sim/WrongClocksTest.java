@@ -74,6 +74,15 @@ class WrongClocksTest {
     }
   }
 
+  @Test
+  void aLeadersSlowClockDoesNotLowerTheTimeOfEntriesByWhichLeapsGo() {
+    cluster.machine(cluster.log.awaitReady()).jumpWallClock(-HOUR_MILLIS);
+
+    bazaar.write(Bazaar.lamp(1));
+
+    assertThat(bazaar.world.wallMillis() - bazaar.feed.wallMillis()).isBetween(0L, 1000L);
+  }
+
   private void assertLivesItsTime(int lamp) {
     long sentAt = bazaar.world.nowMillis();
     bazaar.write(Bazaar.lamp(lamp));

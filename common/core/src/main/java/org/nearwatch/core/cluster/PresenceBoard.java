@@ -105,6 +105,14 @@ public final class PresenceBoard {
     return roster;
   }
 
+  public Clocks clocks() {
+    return new Clocks(
+        roster().sightings().values().stream()
+            .filter(Roster.Sighting::up)
+            .flatMap(each -> each.clock(0).stream())
+            .toList());
+  }
+
   private List<NodeSpec> logsUp() {
     return logNames.stream()
         .map(this::current)

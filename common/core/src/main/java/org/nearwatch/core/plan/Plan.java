@@ -31,6 +31,8 @@ import org.nearwatch.core.wire.WireWriter;
  * @param losses what operators have given up
  * @param shards those of the store, by number; none in a cluster that has no store
  * @param level the {@link FormatLevel} that every node writes
+ * @param lostHistory a position that a client has proved the log to have lost, until an operator
+ *     has seen to that; otherwise 0
  */
 public record Plan(
     long version,
@@ -47,7 +49,10 @@ public record Plan(
     List<Event> events,
     Losses losses,
     List<Shard> shards,
-    int level) {
+    int level,
+    long lostHistory) {
+  /** The first format level that has {@link #lostHistory}. */
+  public static final int LOST_HISTORY_LEVEL = 2;
 
   // The bits of one byte. A plan that has no losses, annex or store does not write them.
   private static final int PAUSED = 1;
@@ -103,7 +108,8 @@ public record Plan(
         events,
         losses,
         List.of(),
-        FormatLevel.FIRST);
+        FormatLevel.FIRST,
+        0);
   }
 
   /** What was done at a position, and why. */
@@ -210,6 +216,9 @@ public record Plan(
     if (level > FormatLevel.FIRST) {
       out.varint(level);
     }
+    if (level >= LOST_HISTORY_LEVEL) {
+      out.varint(lostHistory);
+    }
     out.string(planner).varint(moves);
     out.list(
         events,
@@ -244,6 +253,7 @@ public record Plan(
       throw new MalformedException("a plan has unknown flags");
     }
     int level = (flags & HAS_LEVEL) == 0 ? FormatLevel.FIRST : in.varint();
+    long lostHistory = level >= LOST_HISTORY_LEVEL ? in.varlong() : 0;
     String planner = in.string();
     long moves = in.varlong();
     List<Event> events = in.list(_ -> new Event(in.varlong(), in.string(), in.string()));
@@ -276,6 +286,7 @@ public record Plan(
         events,
         losses,
         List.copyOf(shards),
-        level);
+        level,
+        lostHistory);
   }
 }

@@ -42,6 +42,7 @@ final class PlanEditor {
   private boolean paused;
   private String planner;
   private long moves;
+  private long lostHistory;
   private int level;
 
   PlanEditor(Plan base, long position) {
@@ -57,6 +58,7 @@ final class PlanEditor {
     paused = base.paused();
     planner = base.planner();
     moves = base.moves();
+    lostHistory = base.lostHistory();
     losses = base.losses();
     annex = base.annex();
     level = base.level();
@@ -101,7 +103,8 @@ final class PlanEditor {
         List.copyOf(events.subList(Math.max(0, events.size() - EVENTS_KEPT), events.size())),
         losses.after(position, base.wholeLanes(), givenUp.values(), groups),
         List.copyOf(shards),
-        level);
+        level,
+        lostHistory);
   }
 
   private void apply(Step step) throws RejectedException {
@@ -149,6 +152,13 @@ final class PlanEditor {
             holders.remove(shard(number).holder(store)), store + " does not hold shard " + number);
         require(!holders.isEmpty(), "shard " + number + " would have no copy");
         shards.set(number, shard(number).withHolders(holders));
+      }
+      case Step.SetLostHistory(long value) -> {
+        require(
+            level >= Plan.LOST_HISTORY_LEVEL,
+            "until the upgrade is finalized, only a restart of a gateway ends its report of a"
+                + " loss");
+        lostHistory = value;
       }
       case Step.ChooseShard choice -> choose(choice);
       case Step.Leapt(long from) -> losses = losses.with(new Losses.Gap(from, position));

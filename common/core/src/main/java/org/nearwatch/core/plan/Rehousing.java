@@ -130,6 +130,7 @@ public final class Rehousing {
         old.events(),
         old.losses(),
         shards,
-        old.level());
+        old.level(),
+        old.lostHistory());
   }
 }

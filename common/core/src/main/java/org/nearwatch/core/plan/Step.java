@@ -41,6 +41,9 @@ public sealed interface Step {
   /** Says that the feed has leapt to here from a position, and lost whatever followed that. */
   record Leapt(long from) implements Step {}
 
+  /** Sets {@link Plan#lostHistory}. */
+  record SetLostHistory(long position) implements Step {}
+
   /** Enters a leap that 0.1.0 made, whose mark did not say where it began. */
   record LeaptEarlier(long from, long to) implements Step {}
 
@@ -126,6 +129,7 @@ public sealed interface Step {
       }
       case Leapt(long from) -> out.u8(11).varint(from);
       case LeaptEarlier(long from, long to) -> out.u8(13).varint(from).varint(to);
+      case SetLostHistory(long position) -> out.u8(40).varint(position);
       case CloseLanes(long before) -> out.u8(12).varint(before);
       case FoundStore(List<List<String>> holders) -> writeHolders(holders, out.u8(20));
       case AddShardCopy(int shard, String store, String reason) ->
@@ -163,6 +167,7 @@ public sealed interface Step {
       case 22 -> new DropShardCopy(in.varint(), in.string());
       case 23 -> new ChooseShard(in.varint(), in.i64(), in.bool(), in.varlong());
       case 30 -> new Rebuild(in.varint(), in.varint(), in.list(WireReader::string), in.string());
+      case 40 -> new SetLostHistory(in.varlong());
       default -> throw new MalformedException("unknown kind of plan step");
     };
   }

@@ -32,6 +32,7 @@ enum Endpoint {
   FEED("GET /v1/feed?after&limit&run", OPERATE),
   CLUSTER("GET /v1/cluster", OPERATE),
   FINALIZE("POST /v1/cluster/finalize", OPERATE),
+  DISMISS_LOSS("POST /v1/cluster/dismiss-loss", OPERATE),
   PLAN("GET /v1/plan", OPERATE),
   PAUSE("POST /v1/planner/pause", OPERATE),
   RESUME("POST /v1/planner/resume", OPERATE),

@@ -123,6 +123,10 @@ final class OperatorCalls {
     order(exchange, () -> node.finalizeUpgrade(done, exchange::fail));
   }
 
+  void dismissLoss(Exchange exchange) {
+    change(exchange, _ -> List.of(new Step.SetLostHistory(0)));
+  }
+
   void giveUp(Exchange exchange, String groups) {
     List<Integer> named =
         groups.equals("lost")

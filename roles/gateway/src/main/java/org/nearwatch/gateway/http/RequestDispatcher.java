@@ -186,6 +186,7 @@ final class RequestDispatcher {
       case CLUSTER -> operator.cluster(exchange);
       case PLAN -> operator.plan(exchange);
       case FINALIZE -> operator.finalizeUpgrade(exchange);
+      case DISMISS_LOSS -> operator.dismissLoss(exchange);
       case PAUSE, RESUME -> operator.pause(exchange, endpoint == Endpoint.PAUSE);
       case DRAIN, UNDRAIN -> operator.drain(exchange, variable, endpoint == Endpoint.DRAIN);
       case RELEASE -> operator.release(exchange, variable);

@@ -73,6 +73,26 @@ class LostHistoryTest {
   }
 
   @Test
+  void aProofStandsUntilItIsDismissedAndMeanwhileNoPositionIsTrustedWithoutItsRun()
+      throws Exception {
+    usePositionsAgain();
+    cluster.raiseLevel();
+    client.get(SUBSCRIPTIONS + lostId).expect(410);
+    await("the problem", this::saysHistoryIsLost);
+
+    try (var changes = client.stream("GET", "/v1/changes?after=" + lostAt, "");
+        var watch = watch(client, shared, ",\"known_at\":" + lostAt)) {
+      client.postAt(2, "last bike");
+      assertThat(texts(changes.next("change").get("added"))).contains("bike of both");
+      assertThat(texts(watch.next("result").get("added"))).contains("bike of both");
+    }
+
+    cluster.skip(1000);
+    client.post("/v1/cluster/dismiss-loss", "").expect(200);
+    await("the end of the problem", () -> !saysHistoryIsLost());
+  }
+
+  @Test
   void noCallWaitsForALostPositionThatTheFeedHasNotReached() throws IOException {
     String from = "?run=" + lostRun + "&min_position=" + lostAt;
     assertThat(texts(client.get(SUBSCRIPTIONS + shared + from).expect(200).json().get("matches")))

@@ -1,0 +1,37 @@
+package org.nearwatch.log;
+
+import java.util.List;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.PresenceBoard;
+import org.nearwatch.core.cluster.TimeOfDay;
+import org.nearwatch.core.io.Loop;
+
+/**
+ * The time of day for a leader's entries. Leaps and the age of the feed go by it, so it is that of
+ * most hosts, if they are heard.
+ */
+final class EntryClock {
+  /** As often as nodes report. */
+  private static final long REVIEW_MILLIS = 500;
+
+  private final Loop loop;
+  private final PresenceBoard board;
+  private final List<NodeSpec> nodes;
+  private final TimeOfDay time;
+  private long reviewAtMillis = Long.MIN_VALUE;
+
+  EntryClock(Loop loop, PresenceBoard board, List<NodeSpec> nodes) {
+    this.loop = loop;
+    this.board = board;
+    this.nodes = nodes;
+    time = new TimeOfDay(loop);
+  }
+
+  long millis() {
+    if (loop.nowMillis() >= reviewAtMillis) {
+      reviewAtMillis = loop.nowMillis() + REVIEW_MILLIS;
+      time.review(board.clocks().timeOf(nodes));
+    }
+    return time.millis();
+  }
+}
