@@ -103,7 +103,8 @@ public final class Engine {
 
   /**
    * A reach depends on the order of posts and removes. All copies share one summary, so theirs must
-   * be equal however their steps fall. A remove always names a post of an earlier tick.
+   * be equal however their steps fall. A remove always names a post of an earlier tick, or one that
+   * has no terms.
    */
   private void applyByTick(RecordBatch batch, Picks picks) {
     for (int tick = 0, change = 0, post = 0; tick < batch.tickCount(); tick++) {

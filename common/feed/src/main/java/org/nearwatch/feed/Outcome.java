@@ -12,13 +12,16 @@ import org.nearwatch.core.record.SubscriptionKey;
  * @param reason why it was {@link Status#REFUSED}, {@link Status#UNSERVED} or {@link
  *     Status#DISK_FULL}, in words for its sender; otherwise empty
  * @param effect of an edit that is stored or a duplicate; otherwise null
+ * @param lifeEndMillis when the cluster's lifetime removes the post that a put has stored or kept;
+ *     otherwise 0
  */
 public record Outcome(
     Status status,
     long position,
     @Nullable SubscriptionKey key,
     String reason,
-    Edit.@Nullable Effect effect) {
+    Edit.@Nullable Effect effect,
+    long lifeEndMillis) {
   /** The kinds of outcome. */
   public enum Status {
     /** A majority of log nodes has synced it. */
@@ -47,12 +50,25 @@ public record Outcome(
     UNKNOWN
   }
 
+  public Outcome(
+      Status status,
+      long position,
+      @Nullable SubscriptionKey key,
+      String reason,
+      Edit.@Nullable Effect effect) {
+    this(status, position, key, reason, effect, 0);
+  }
+
   public Outcome(Status status, long position, @Nullable SubscriptionKey key, String reason) {
     this(status, position, key, reason, null);
   }
 
   public Outcome(Status status, long position, @Nullable SubscriptionKey key) {
     this(status, position, key, "");
+  }
+
+  public Outcome withLifeEnd(long millis) {
+    return new Outcome(status, position, key, reason, effect, millis);
   }
 
   /** Whether the write is in the feed, at {@link #position}. */

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -141,6 +142,7 @@ final class Editor {
     private final Consumer<List<Outcome>> done;
     private final List<Outcome> outcomes = new ArrayList<>();
     private List<Write> run = List.of();
+    private final Map<Integer, LifeEnd> lifeEnds = new HashMap<>();
     private int openLookups;
     private long runBytes;
 
@@ -230,7 +232,9 @@ final class Editor {
         stopAt(
             index, "the id has " + live.size() + " long posts, of which the older are about to go");
       } else {
-        hold(index, edit(draft(index), live, readAt, index < run.size() - 1), first);
+        Edit edit = edit(draft(index), live, readAt, index < run.size() - 1);
+        lifeEnds.put(outcomes.size() + index, LifeEnd.of(edit, live));
+        hold(index, edit, first);
       }
     }
 
@@ -298,6 +302,7 @@ final class Editor {
     private void end(Outcome ofTheRest) {
       release();
       outcomes.addAll(Collections.nCopies(writes.size() - outcomes.size(), ofTheRest));
+      lifeEnds.forEach((index, each) -> outcomes.set(index, each.addTo(outcomes.get(index))));
       done.accept(outcomes);
     }
   }

@@ -10,9 +10,15 @@ import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.feed.Write;
 
-/** Gives the cluster's lifetime to the posts that come with no expiry of their own. */
+/**
+ * Gives the cluster's lifetime to the posts that come with no expiry of their own, and marks those
+ * whose time has passed, so that they enter no result.
+ */
 final class Expiries {
   static final String NO_TIME = "this gateway has yet to check its clock against another host's";
+
+  /** A node of an earlier format level would take the mark for damage. */
+  private static final int OVERDUE_LEVEL = 2;
 
   private final TimeOfDay time;
   private final long lifetimeMillis;
@@ -29,31 +35,46 @@ final class Expiries {
 
   /** Why these writes cannot be {@link #dated} yet, or null. */
   @Nullable Problem refusal(List<Write> writes, Plan plan) {
-    return awaitTheTime(plan) && writes.stream().anyMatch(Expiries::lacksExpiry)
+    return !time.isKnown() && writes.stream().anyMatch(each -> needsTheTime(each.subject(), plan))
         ? Problem.unavailable(NO_TIME + "; nothing was stored")
         : null;
   }
 
+  private boolean needsTheTime(byte[] record, Plan plan) {
+    if (Records.kind(record, 0) != Records.POST) {
+      return false;
+    }
+    long expiry = PostFacts.expiresAtMillis(record, 0);
+    return expiry == PostFacts.NEVER ? giveLifetimes(plan) : expiry <= time.millis();
+  }
+
   List<Write> dated(List<Write> writes, Plan plan) {
-    if (!giveLifetimes(plan)) {
+    if (plan.barsStores()) {
       return writes;
     }
-    long expiry = time.latestMillis() + lifetimeMillis;
-    return writes.stream()
-        .map(
-            each ->
-                lacksExpiry(each)
-                    ? each.withPost(PostFacts.expiring(each.subject(), expiry))
-                    : each)
-        .toList();
+    long passed =
+        plan.hasStore() && plan.level() >= OVERDUE_LEVEL ? time.earliestMillis() : Long.MIN_VALUE;
+    long lifeEnd = time.latestMillis() + lifetimeMillis;
+    return writes.stream().map(each -> dated(each, passed, lifeEnd)).toList();
+  }
+
+  private Write dated(Write write, long passedMillis, long lifeEndMillis) {
+    byte[] record = write.subject();
+    if (Records.kind(record, 0) != Records.POST) {
+      return write;
+    }
+    long expiry = PostFacts.expiresAtMillis(record, 0);
+    if (expiry <= passedMillis) {
+      byte[] overdue = record.clone();
+      PostFacts.setOverdue(overdue, 0, true);
+      return write.withPost(overdue);
+    }
+    return expiry == PostFacts.NEVER && lifetimeMillis > 0
+        ? write.withPost(PostFacts.expiring(record, lifeEndMillis))
+        : write;
   }
 
   private boolean giveLifetimes(Plan plan) {
     return lifetimeMillis > 0 && !plan.barsStores();
-  }
-
-  private static boolean lacksExpiry(Write write) {
-    return Records.kind(write.subject(), 0) == Records.POST
-        && PostFacts.expiresAtMillis(write.subject(), 0) == PostFacts.NEVER;
   }
 }

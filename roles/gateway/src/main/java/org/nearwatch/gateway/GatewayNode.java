@@ -283,7 +283,8 @@ public final class GatewayNode implements Node {
         writes,
         beganMillis,
         isAwaited,
-        (piece, answered) -> editor.send(expiries.dated(piece, plans.plan()), beganMillis, isAwaited, log, answered),
+        (piece, answered) ->
+            editor.send(expiries.dated(piece, plans.plan()), beganMillis, isAwaited, log, answered),
         admits ? room.charge(price, writer::position, done) : done);
     return null;
   }

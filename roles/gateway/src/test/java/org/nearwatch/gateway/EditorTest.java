@@ -26,6 +26,7 @@ import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.json.Answers;
 import org.nearwatch.gateway.json.JsonOut;
 import org.nearwatch.gateway.json.Line;
+import org.nearwatch.gateway.json.RecordJson;
 import org.nearwatch.gateway.json.WriteParser;
 import org.nearwatch.log.Samples;
 import org.nearwatch.log.SimLog;
@@ -46,6 +47,7 @@ class EditorTest {
   private final Map<Long, byte[]> live = new TreeMap<>();
   private long end;
   private int mostLive;
+  private long lifeEndMillis;
   private String unreachableId = "";
 
   EditorTest() {
@@ -86,6 +88,23 @@ class EditorTest {
             "{'id':'a','position':10,'removed':false}",
             "{'id':'a','position':11}");
     assertThat(live).containsOnlyKeys(11L);
+  }
+
+  @Test
+  void eachPutIsToldWhenTheClustersLifetimeWillRemoveItsPost() {
+    var gateway = new Gateway(1);
+    String keyed = put("a", "one").replace("{", "{'key':'k',");
+    String receipt = "{'id':'a','position':2,'lifetime_expires_at':'1970-01-01T00:00:01Z'";
+    lifeEndMillis = 1000;
+    assertThat(gateway.run(keyed)).containsExactly(receipt + "}");
+
+    lifeEndMillis = 2000;
+    assertThat(gateway.run(put("a", "one"), keyed)).containsOnly(receipt + ",'duplicate':true}");
+    assertThat(RecordJson.post(2, live.get(2L))).asString(UTF_8).contains("T00:00:01Z");
+
+    lifeEndMillis = 0;
+    String own = put("a", "one").replace("{", "{'expires_at':'2099-01-01T00:00:00Z',");
+    assertThat(gateway.run(own, keyed)).noneMatch(answer -> answer.contains("lifetime"));
   }
 
   @Test
@@ -297,13 +316,19 @@ class EditorTest {
               .map(bytes -> parser.parse(null, bytes, 0, bytes.length))
               .toList();
       editor.send(
-          lines.stream().map(Line.Good::write).toList(),
+          lines.stream().map(Line.Good::write).map(this::withLifetime).toList(),
           env.loop().nowMillis(),
           () -> isAwaited,
           this::append,
           outcomes ->
               IntStream.range(0, json.length)
                   .forEach(i -> answers.add(shown(lines.get(i), outcomes.get(i)))));
+    }
+
+    private Write withLifetime(Write write) {
+      return lifeEndMillis == 0
+          ? write
+          : write.withPost(PostFacts.expiring(write.subject(), lifeEndMillis));
     }
 
     private void append(List<Write> writes, Consumer<List<Outcome>> done) {

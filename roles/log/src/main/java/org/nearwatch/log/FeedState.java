@@ -13,6 +13,7 @@ import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.Fill;
+import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.SubscribeFacts;
@@ -62,6 +63,13 @@ final class FeedState {
   private final RecentWrites recent;
   private final WireWriter keyRows = new WireWriter();
   private final List<Leap> leaps = new ArrayList<>();
+
+  /**
+   * If the present write's post came expired, its remove. No other write may come between, since an
+   * event can have that write's position.
+   */
+  private byte @Nullable [] overdueRemove;
+
   private LogPoint applied = LogPoint.NONE;
   private long position;
   private long ordinal;
@@ -348,6 +356,10 @@ final class FeedState {
           verdicts.bool(recent.changed(found)).varint(positionOfPost(recent.old(found)));
         }
       }
+      if (overdueRemove != null) {
+        storeRemove(overdueRemove);
+        overdueRemove = null;
+      }
     }
   }
 
@@ -458,10 +470,7 @@ final class FeedState {
       return Verdict.STALE;
     }
     long before = ordinal;
-    for (byte[] remove : recent.stillLive(edit.removes(), read)) {
-      append(
-          RecentWrites.keyOfRemove(Removal.post(remove, 0)), 0, 0, 0, 0, remove, 0, remove.length);
-    }
+    recent.stillLive(edit.removes(), read).forEach(this::storeRemove);
     byte[] post = edit.post();
     if (id != null && post != null) {
       storePost(RecentWrites.keyOfPut(id), id.check(), 0, post, 0, post.length);
@@ -531,7 +540,15 @@ final class FeedState {
   private boolean storePost(long key, long check, long digest, byte[] data, int at, int length) {
     admission.observePost(position + 1, data, at);
     append(key, check, digest, 0, 0, data, at, length);
+    if (PostFacts.isOverdue(data, at)) {
+      byte[] post = Arrays.copyOfRange(data, at, at + length);
+      overdueRemove = Removal.of(position, post, Removal.Reason.EXPIRED);
+    }
     return true;
+  }
+
+  private void storeRemove(byte[] remove) {
+    append(RecentWrites.keyOfRemove(Removal.post(remove, 0)), 0, 0, 0, 0, remove, 0, remove.length);
   }
 
   private boolean storePlan(

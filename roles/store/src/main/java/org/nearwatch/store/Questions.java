@@ -18,6 +18,7 @@ final class Questions {
   private static final long STEP_EFFORT = 1 << 20;
 
   final Pace pace;
+  final UnsweptMatches unswept = new UnsweptMatches();
 
   private final ArrayDeque<Question> left;
   private final WireWriter answers = new WireWriter();
@@ -59,7 +60,9 @@ final class Questions {
       if (!done && pace == Pace.AT_ANY_COST) {
         return;
       }
-      answers.bool(done).list(done ? inquiry.matches() : List.of(), StoredMatch::write);
+      List<StoredMatch> matches = done ? inquiry.matches() : List.of();
+      answers.bool(done).list(matches, StoredMatch::write);
+      matches.forEach(unswept::add);
       left.removeFirst();
       inquiry = null;
     }

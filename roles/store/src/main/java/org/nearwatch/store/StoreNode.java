@@ -62,7 +62,9 @@ public final class StoreNode implements Node {
     this.cluster = cluster;
     this.self = self;
     this.sizes = sizes;
-    server = new StoreServer(env, copies);
+    server =
+        new StoreServer(
+            env, copies, () -> parts == null ? Long.MIN_VALUE : parts.sweeper.overdueMillis());
     rosters = new RosterClient(env, cluster);
     env.network().serve(Testimony.SERVICE, _ -> new Witness(env, copies));
     KeptFolders.open(env, cluster.logAddresses(), Shelf::isState, this::readDisk);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -88,7 +89,9 @@ final class StoreServer implements LinkHandler {
   private final Loop loop;
   private final Map<Integer, ShardCopy> copies;
   private final long run;
+  private final LongSupplier overdueMillis;
   private List<Ask> waiting = new ArrayList<>();
+  private final Map<Ask, Questions> awaitingSweep = new LinkedHashMap<>();
 
   private final Lane brief = new Lane(SEARCHERS, TURN_MILLIS);
   private final Lane lengthy = new Lane(1, 10 * TURN_MILLIS);
@@ -97,7 +100,9 @@ final class StoreServer implements LinkHandler {
   private long answered;
   private long refused;
 
-  StoreServer(Env env, Map<Integer, ShardCopy> copies) {
+  /** {@code overdueMillis} gives the time of day through which all expiries should be done. */
+  StoreServer(Env env, Map<Integer, ShardCopy> copies, LongSupplier overdueMillis) {
+    this.overdueMillis = overdueMillis;
     this.copies = copies;
     loop = env.loop();
     run = loop.random().nextLong();
@@ -124,6 +129,23 @@ final class StoreServer implements LinkHandler {
     if (loop.nowMillis() - reassuredAtMillis >= WAIT_MILLIS) {
       reassuredAtMillis = loop.nowMillis();
       List.of(brief, lengthy, pages).forEach(Lane::reassure);
+      Map<Ask, Questions> held = new LinkedHashMap<>(awaitingSweep);
+      awaitingSweep.clear();
+      held.forEach(this::answerOnceSwept);
+    }
+  }
+
+  private void answerOnceSwept(Ask ask, Questions questions) {
+    ShardCopy copy = copyFor(ask);
+    if (copy == null
+        || !copy.has(questions::searches)
+        || !copy.read(contents -> questions.unswept.review(contents, overdueMillis.getAsLong()))) {
+      refuse(ask);
+    } else if (questions.unswept.areAny()) {
+      awaitingSweep.put(ask, questions);
+      ask.link().send(Word.WORKING.on(ask.number()));
+    } else {
+      answer(ask, copy, questions.beganAt(), (_, out) -> questions.write(out));
     }
   }
 
@@ -250,7 +272,7 @@ final class StoreServer implements LinkHandler {
         copy.onDamage(damage);
         refuse(ask);
       } else if (questions.areAnswered()) {
-        answer(ask, copy, questions.beganAt(), (_, out) -> questions.write(out));
+        answerOnceSwept(ask, questions);
       } else {
         enqueue(ask);
       }

@@ -150,6 +150,11 @@ final class Sweeper {
             loop.wallMillis(), hostsTime.earliestMillis() + loop.nowMillis() - rosterAtMillis);
   }
 
+  /** What has expired by this time of day should be gone. */
+  long overdueMillis() {
+    return hostsTime == null ? Long.MIN_VALUE : passedMillis() - LATE_MILLIS;
+  }
+
   /** How many live holders come before this one. Each shard counts from another. */
   private int turn(Plan plan, Shard shard) {
     List<String> live = new ArrayList<>(new ShardCopies(plan, roster).liveHolders(shard));

@@ -37,7 +37,7 @@ final class Auditor implements FeedReader.Listener {
     tick.forEach(
         (at, data, from, length) ->
             ACKNOWLEDGED_WRITES_SURVIVE.require(
-                Arrays.equals(feed.record(at), Arrays.copyOfRange(data, from, from + length)),
+                Arrays.equals(feed.stored(at), Arrays.copyOfRange(data, from, from + length)),
                 () -> source + " has another record at " + at));
     position = tick.endPosition();
   }

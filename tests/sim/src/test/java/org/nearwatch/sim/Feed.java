@@ -35,6 +35,7 @@ final class Feed {
   private final List<Listing> posts = new ArrayList<>();
   private final Map<Long, Listing> postsByPosition = new HashMap<>();
   private final Map<String, List<Listing>> postsById = new HashMap<>();
+  private final List<Long> overdue = new ArrayList<>();
   private final boolean hasStore;
   private final Map<Long, Subscription> subscriptions = new LinkedHashMap<>();
   private final List<Consumer<Step>> stepListeners = new ArrayList<>();
@@ -69,6 +70,13 @@ final class Feed {
     plan = next;
     wallMillis = tick.wallMillis();
     tick.forEach((at, data, from, size) -> add(at, Arrays.copyOfRange(data, from, from + size)));
+    for (long post : overdue) {
+      trace.count("came expired");
+      POSTS_COME_AND_GO.require(
+          !postsByPosition.get(post).isLiveAt(end()),
+          () -> "post " + post + " came expired, and stays");
+    }
+    overdue.clear();
     if (tick.isPlan()) {
       for (Step step : PlanChange.of(tick).steps()) {
         trace.note("plan: " + step.getClass().getSimpleName(), tick.endPosition() + " " + step);
@@ -122,9 +130,13 @@ final class Feed {
         .anyMatch(half -> lastPlans.get(half).locate(subscription.key).id() == half);
   }
 
-  private void add(long position, byte[] record) {
+  private void add(long position, byte[] stored) {
     WRITES_KEEP_THEIR_ORDER.require(position == end() + 1, () -> position + " follows " + end());
-    records.add(record);
+    records.add(stored);
+    byte[] record = unmarked(stored);
+    if (PostFacts.isOverdue(stored, 0)) {
+      overdue.add(position);
+    }
     committedMillis.add(trace.nowMillis());
     trace.absorb(Arrays.hashCode(record));
     switch (Records.kind(record, 0)) {
@@ -241,8 +253,22 @@ final class Feed {
   }
 
   /** The record at a position, or no bytes if there is none. */
-  byte[] record(long position) {
+  byte[] stored(long position) {
     return position >= 1 && position <= end() ? records.get((int) position - 1) : new byte[0];
+  }
+
+  /** The same, without the mark of a post that came expired. */
+  byte[] record(long position) {
+    return unmarked(stored(position));
+  }
+
+  private static byte[] unmarked(byte[] stored) {
+    if (stored.length == 0 || !PostFacts.isOverdue(stored, 0)) {
+      return stored;
+    }
+    byte[] sent = stored.clone();
+    PostFacts.setOverdue(sent, 0, false);
+    return sent;
   }
 
   Subscription subscription(long position) {

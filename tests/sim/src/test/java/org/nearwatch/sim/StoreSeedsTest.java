@@ -26,6 +26,7 @@ class StoreSeedsTest {
             "put: DUPLICATE",
             "refill_failures_total",
             "removed: EXPIRED",
+            "came expired",
             "removed: REPLACED",
             "removed: WITHDRAWN",
             "struck from a fill",

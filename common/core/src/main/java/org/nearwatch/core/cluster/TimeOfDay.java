@@ -50,6 +50,12 @@ public final class TimeOfDay implements InstantSource {
     return Instant.ofEpochMilli(known == null ? own : now + known.correct(own - now));
   }
 
+  /** It is no earlier than this. */
+  public long earliestMillis() {
+    Clocks.Time known = origin;
+    return known == null ? Long.MIN_VALUE : loop.nowMillis() + known.earliestMillis();
+  }
+
   /** It is no later than this. */
   public long latestMillis() {
     Clocks.Time known = origin;

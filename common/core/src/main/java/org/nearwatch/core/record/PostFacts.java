@@ -25,6 +25,7 @@ public record PostFacts(
 
   private static final int REPLACES = 1;
   private static final int EXPIRES = 2;
+  private static final int OVERDUE = 4;
 
   /** The name is escaped as for JSON, and has no quotes. */
   public record Attribute(String name, Value value) {}
@@ -60,7 +61,24 @@ public record PostFacts(
   /** The same post, as one that takes another's place. */
   public static byte[] replacing(byte[] post) {
     PostFacts old = of(post, 0);
-    return with(post, new PostFacts(true, old.expiresAtMillis, old.expiresAt, old.attributes));
+    byte[] next =
+        with(post, new PostFacts(true, old.expiresAtMillis, old.expiresAt, old.attributes));
+    setOverdue(next, 0, isOverdue(post, 0));
+    return next;
+  }
+
+  /**
+   * Whether this is a post that came expired, which the log removes in the tick in which it stores
+   * it. No engine may be given it, since an engine takes a tick's removes before its posts.
+   */
+  public static boolean isOverdue(byte[] data, int at) {
+    return Records.kind(data, at) == Records.POST && has(data, at, OVERDUE);
+  }
+
+  /** Changes, in place, a post that has facts. */
+  public static void setOverdue(byte[] data, int at, boolean overdue) {
+    int flags = Records.factsFrom(data, at);
+    data[flags] = (byte) ((data[flags] & ~OVERDUE) | (overdue ? OVERDUE : 0));
   }
 
   /** The same post, with an expiry that comes from the cluster's setting. */
@@ -86,6 +104,13 @@ public record PostFacts(
     return has(data, at, EXPIRES) ? Bytes.getLong(data, Records.factsFrom(data, at) + 1) : NEVER;
   }
 
+  /** A post's expiry if that came from the cluster's setting, and otherwise 0. */
+  public static long lifeEndMillis(byte[] post) {
+    boolean isUnspelled =
+        has(post, 0, EXPIRES) && post[Records.factsFrom(post, 0) + 1 + Long.BYTES] == 0;
+    return isUnspelled ? expiresAtMillis(post, 0) : 0;
+  }
+
   /** Where a post's attributes begin. They end at {@link Records#bodyFrom}, and may be empty. */
   public static int attributesFrom(byte[] data, int at) {
     return Records.hasFacts(data, at)
@@ -99,7 +124,7 @@ public record PostFacts(
       in.skip(in.varint());
       Value.skip(in);
     }
-    return (data[Records.factsFrom(data, at)] & ~(REPLACES | EXPIRES)) == 0;
+    return (data[Records.factsFrom(data, at)] & ~(REPLACES | EXPIRES | OVERDUE)) == 0;
   }
 
   private static boolean has(byte[] data, int at, int flag) {

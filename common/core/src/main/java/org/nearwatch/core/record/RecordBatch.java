@@ -231,7 +231,7 @@ public final class RecordBatch {
    */
   public boolean tryAdd(long position, byte[] data, int at, int length, int mostTerms) {
     addBare(position, data, at, length);
-    if (Records.isPostOrRemove(data, at)) {
+    if (Records.isPostOrRemove(data, at) && !PostFacts.isOverdue(data, at)) {
       int from = Records.wordsFrom(data, at);
       return finder.find(position, data, from, Records.wordsTo(data, at), mostTerms);
     } else if (Records.kind(data, at) == Records.SUBSCRIBE) {

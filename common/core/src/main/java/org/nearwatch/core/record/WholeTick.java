@@ -255,7 +255,8 @@ public final class WholeTick {
       int at = records.skip(length);
       boolean hasSpans = Records.isPostOrRemove(tick.data(), at);
       position++;
-      if (pass != Pass.ALL && pass != Pass.of(Records.kind(tick.data(), at))) {
+      if ((pass != Pass.ALL && pass != Pass.of(Records.kind(tick.data(), at)))
+          || PostFacts.isOverdue(tick.data(), at)) {
         while (hasSpans && rest.varint() > 0) {
           rest.varint();
         }

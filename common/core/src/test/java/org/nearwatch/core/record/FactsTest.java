@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.PostFacts.Attribute;
 import org.nearwatch.core.wire.MalformedException;
+import org.nearwatch.core.wire.WireWriter;
 
 /** The records and the parts of records that the store and the filters need. */
 class FactsTest {
@@ -199,5 +200,24 @@ class FactsTest {
 
   private static byte[] bytes(String text) {
     return text.getBytes(UTF_8);
+  }
+
+  @Test
+  void aPostThatCameExpiredHasNoTermsInAnyBatch() {
+    byte[] post =
+        Records.post(
+            0, 0, "red bike".getBytes(UTF_8), new PostFacts(false, 1, "", List.of()), new byte[0]);
+    PostFacts.setOverdue(post, 0, true);
+    byte[] edit = PostFacts.replacing(post);
+    var phrases = new Phrases();
+    phrases.add("red bike".getBytes(UTF_8));
+    var batch = new RecordBatch(phrases);
+    byte[] data = new WireWriter().bytes(edit).toBytes();
+    var whole = WholeTick.of(new Tick(1, 1, 0, 1, data, 0, data.length), phrases);
+
+    batch.add(1, edit);
+
+    assertThat(batch.firstTerm(1)).isZero();
+    assertThat(whole.slices(new RecordBatch(), Phrases::new).next()).isFalse();
   }
 }

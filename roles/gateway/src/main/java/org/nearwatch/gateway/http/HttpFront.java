@@ -25,7 +25,6 @@ import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -148,7 +147,7 @@ public final class HttpFront implements AutoCloseable {
     shared =
         new Shared(
             node,
-            new Tokens(keys, InstantSource.system()),
+            new Tokens(keys, node.clock()),
             new Metrics(),
             worker,
             streamThreads(node, envs),

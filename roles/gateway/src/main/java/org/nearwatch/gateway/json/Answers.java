@@ -92,6 +92,7 @@ public final class Answers {
       out.number(effect.old());
       duplicate = true;
     }
+    PostFields.showLifeEnd(outcome.lifeEndMillis(), out);
     return out.raw(duplicate ? ",\"duplicate\":true}\n" : "}\n");
   }
 

@@ -2,6 +2,7 @@ package org.nearwatch.gateway.json;
 
 import java.io.IOException;
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -111,6 +112,13 @@ final class PostFields {
     out.raw(facts.attributes().isEmpty() ? "" : "}");
     if (!facts.expiresAt().isEmpty()) {
       out.raw(",\"expires_at\":\"").raw(facts.expiresAt()).raw('"');
+    }
+  }
+
+  /** The same for an expiry that came from the cluster's setting, unless that is 0. */
+  static void showLifeEnd(long millis, JsonOut out) {
+    if (millis != 0) {
+      out.raw(",\"lifetime_expires_at\":").string(Instant.ofEpochMilli(millis).toString());
     }
   }
 }

@@ -87,10 +87,11 @@ public final class RecordJson {
     return out.raw("}\n").toBytes();
   }
 
-  /** A live post, as a match shows it but for its distance. */
+  /** A live post, as a match shows it but for its distance, and with the end of its lifetime. */
   public static byte[] post(long position, byte[] record) {
     var out = new JsonOut().raw('{');
     post(out, position, record, 0, record.length);
+    PostFields.showLifeEnd(PostFacts.lifeEndMillis(record), out);
     return out.raw("}\n").toBytes();
   }
 

@@ -1,0 +1,49 @@
+package org.nearwatch.store;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.io.IOException;
+import org.nearwatch.core.record.PostFacts;
+import org.nearwatch.storage.StoredMatch;
+import org.nearwatch.store.index.Contents;
+
+/**
+ * Holds an answer back while it names a post that should have left long ago, as after a restore or
+ * an outage. Once that is swept, the log strikes it out of the fill, so it enters no result.
+ */
+final class UnsweptMatches {
+  private static final long NONE = Long.MIN_VALUE;
+
+  private final LongList unread = new LongArrayList();
+
+  /** The latest expiry that the answer waits for. */
+  private long awaitedMillis = NONE;
+
+  void add(StoredMatch match) {
+    unread.add(match.position());
+  }
+
+  /** The matches are read only if the copy has any post that expired by {@code overdueMillis}. */
+  void review(Contents contents, long overdueMillis) throws IOException {
+    if (!unread.isEmpty() && hasExpired(contents, overdueMillis)) {
+      for (long position : unread) {
+        byte[] post = contents.body(position);
+        long expiry = post == null ? PostFacts.NEVER : PostFacts.expiresAtMillis(post, 0);
+        awaitedMillis = expiry <= overdueMillis ? Math.max(awaitedMillis, expiry) : awaitedMillis;
+      }
+    }
+    unread.clear();
+    if (areAny() && !hasExpired(contents, Math.min(awaitedMillis, overdueMillis))) {
+      awaitedMillis = NONE;
+    }
+  }
+
+  /** As of the last review. */
+  boolean areAny() {
+    return awaitedMillis != NONE;
+  }
+
+  private static boolean hasExpired(Contents contents, long byMillis) throws IOException {
+    return !contents.visitExpired(byMillis, _ -> false);
+  }
+}

@@ -1,0 +1,80 @@
+package org.nearwatch.sim;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.record.Fill;
+import org.nearwatch.core.record.PostFacts;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.delivery.ReadOutcome;
+import org.nearwatch.delivery.SharedPost;
+import org.nearwatch.feed.Write;
+
+/** A post whose time has passed enters no result. */
+class ExpiredPostsTest {
+  private static final int STOCK = 30_000;
+
+  private final Bazaar bazaar = new Bazaar();
+  private final Cluster cluster = bazaar.cluster;
+
+  @Test
+  void aSearchThatWaitedOutAnOutageOfTheStoreGetsOnlyLivePosts() {
+    long expiry = bazaar.world.wallMillis() + 20_000;
+    for (int first = 1; first < STOCK; first += 1000) {
+      // The nearest is the last to be swept.
+      bazaar.write(Bazaar.each(first, first + 999, i -> expiring(STOCK - i, expiry)));
+    }
+    long live = bazaar.write(Bazaar.lamp(1000));
+    cluster.all(Role.STORE).forEach(node -> cluster.machine(node).kill());
+    bazaar.world.runFor(30_000);
+    Subscription search = bazaar.subscribe(/* existing= */ true);
+    bazaar.delay(Role.STORE, Role.LOG, 400);
+
+    cluster.all().forEach(cluster::start);
+    bazaar.await("the sweep", () -> bazaar.feed.liveAt("old-0", bazaar.feed.end()).isEmpty());
+
+    assertThat(bazaar.result(search)).containsExactly(live);
+    assertThat(filled()).containsOnly(live);
+  }
+
+  @Test
+  void aPostThatComesExpiredLeavesInItsOwnTickAndStillReplacesTheLiveOne() {
+    Subscription search = bazaar.subscribe(/* existing= */ false);
+    long far = bazaar.write(Bazaar.lamp(1000));
+    long past = bazaar.world.wallMillis() - 1000;
+    byte[] id = "old-2".getBytes(UTF_8);
+    bazaar.write(expiring(2, PostFacts.NEVER));
+
+    for (Write write :
+        List.of(Write.draft(id, expiring(2, past).record(), null, id), expiring(1, past))) {
+      long position = bazaar.write(write);
+
+      assertThat(Records.kind(bazaar.feed.record(bazaar.feed.end()), 0)).isEqualTo(Records.REMOVE);
+      assertThat(((ReadOutcome.Found) bazaar.read(search, position)).matches())
+          .extracting(SharedPost::position)
+          .containsExactly(far);
+    }
+  }
+
+  private List<Long> filled() {
+    return LongStream.rangeClosed(1, bazaar.feed.end())
+        .mapToObj(bazaar.feed::record)
+        .filter(record -> Records.kind(record, 0) == Records.FILL)
+        .flatMap(record -> Fill.read(record, 0, record.length).posts().stream())
+        .filter(post -> !post.isStruck())
+        .map(Fill.Post::position)
+        .toList();
+  }
+
+  private static Write expiring(int lonE7, long atMillis) {
+    byte[] body = Traffic.bodyWithId("old-" + lonE7, new byte[4]);
+    var facts =
+        new PostFacts(false, atMillis, Instant.ofEpochMilli(atMillis).toString(), List.of());
+    return new Write(Records.post(0, lonE7, "lamp".getBytes(UTF_8), facts, body), null);
+  }
+}
