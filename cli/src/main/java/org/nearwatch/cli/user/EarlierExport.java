@@ -33,7 +33,7 @@ final class EarlierExport {
 
   static EarlierExport ofLedger(Path entry, Export today) throws IOException {
     var earlier = new EarlierExport(today);
-    earlier.mark = Ledger.read(entry, id -> earlier.add(0, id));
+    earlier.mark = LoadLedger.read(entry, id -> earlier.add(0, id));
     return earlier;
   }
 

@@ -32,7 +32,7 @@ final class LoadPlan implements Rows.Sink {
 
   private static final int MOST_LINES = 10;
 
-  final Doubts doubts = new Doubts();
+  final LoadDoubts doubts = new LoadDoubts();
 
   /** The ids that only earlier exports have, each once. */
   final List<Gone> gone = new ArrayList<>();
@@ -40,7 +40,7 @@ final class LoadPlan implements Rows.Sink {
   private final Rows.Checked file;
   private final Rows reader;
   private final Export today;
-  private final @Nullable Ledger ledger;
+  private final @Nullable LoadLedger ledger;
   private final LoadOptions options;
   private final LivePosts live;
   private final Destination.DryRun checks = new Destination.DryRun();
@@ -62,7 +62,7 @@ final class LoadPlan implements Rows.Sink {
       Rows.Checked file,
       Rows reader,
       Export today,
-      @Nullable Ledger ledger,
+      @Nullable LoadLedger ledger,
       LoadOptions options,
       LivePosts live) {
     this.file = file;

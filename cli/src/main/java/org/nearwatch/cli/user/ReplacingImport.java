@@ -20,7 +20,7 @@ final class ReplacingImport extends Import {
   private final Export today;
   private final LivePosts live;
   private final Puts puts;
-  private @Nullable Ledger ledger;
+  private @Nullable LoadLedger ledger;
 
   /** Null for a live feed, of which only the rows so far are known. */
   private @Nullable LoadPlan plan;
@@ -83,7 +83,7 @@ final class ReplacingImport extends Import {
 
   @Override
   public void prepare(Rows.Checked file) throws IOException, InterruptedException {
-    try (Ledger opened = options.ledger == null ? null : new Ledger(options.ledger)) {
+    try (LoadLedger opened = options.ledger == null ? null : new LoadLedger(options.ledger)) {
       plan = new LoadPlan(file, reader, today, opened, options, live);
       plan.make();
       // A dry run goes on, since its lines are how the user checks the export.

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Set;
 
 /** Why an export that can be read may still be wrong, with the options that vouch for it. */
-final class Doubts {
+final class LoadDoubts {
   private final Set<String> signs = new LinkedHashSet<>();
   private final Set<String> options = new LinkedHashSet<>();
 

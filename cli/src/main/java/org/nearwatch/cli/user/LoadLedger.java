@@ -35,7 +35,7 @@ import org.nearwatch.runtime.Durably;
  *   in gzip:  version:4  each id  an empty id  the name of the export's {@link Ending.Mark}
  * </pre>
  */
-final class Ledger implements Closeable {
+final class LoadLedger implements Closeable {
   private static final Format FORMAT = new Format("import ledger", 1);
   private static final String PREFIX = "nearwatch-ids-";
   private static final String DRAFT = ".draft";
@@ -47,7 +47,7 @@ final class Ledger implements Closeable {
   private final DataOutputStream out;
 
   /** The folder is never made, so that one that was lost or mistyped is noticed. */
-  Ledger(Path folder) throws IOException {
+  LoadLedger(Path folder) throws IOException {
     if (!Files.isDirectory(folder)) {
       throw new Refusal(
           "--ledger must name a folder, and %s is none; before the first load, make it with mkdir"
