@@ -34,7 +34,10 @@ public record Trail(long[] entries, List<SubscriptionKey> departed, List<Past> p
   /** A match was in the result. */
   public record Stay(long subscription, long until, RankedMatch match) implements Past {}
 
-  /** The result had this {@link DatedResult#lostAt}, and was short or not. */
+  /**
+   * The result had this {@link DatedResult#lostAt}, and was short or not. There is one for each
+   * wait that ends, even if it began in the same trail.
+   */
   public record Standing(long subscription, long until, long lostAt, boolean isShort)
       implements Past {}
 
@@ -101,11 +104,11 @@ public record Trail(long[] entries, List<SubscriptionKey> departed, List<Past> p
       }
     }
 
-    /** Notes that its {@link DatedResult#lostAt} is about to change. */
+    /** Notes that its {@link DatedResult#lostAt} is about to change. No wait ends unnoted. */
     void loses(byte[] page, int at, long tickEnd) {
       long lostAt = Spares.lostAt(page, at);
-      if (lostAt <= start && takeRoom(Past.BYTES)) {
-        boolean isShort = Subscriptions.has(page, at, Subscriptions.SHORT);
+      boolean isShort = Subscriptions.has(page, at, Subscriptions.SHORT);
+      if ((lostAt <= start || isShort) && takeRoom(Past.BYTES)) {
         pasts.add(new Standing(Subscriptions.position(page, at), tickEnd, lostAt, isShort));
       }
     }

@@ -95,11 +95,13 @@ final class CopyHistory {
   private final List<Remnant> remnants = new ArrayList<>();
 
   private long heldBytes;
+  private long began;
   private long since;
   private long position;
   private long bytes;
 
   CopyHistory(long position) {
+    began = position;
     since = position;
     this.position = position;
   }
@@ -113,8 +115,17 @@ final class CopyHistory {
     }
     copy.aims.addAll(aims);
     remnants.forEach(each -> copy.keep(each.aim, each.step.withDeparted(isOwn)));
+    copy.began = began;
     copy.since = since;
     return copy;
+  }
+
+  /**
+   * From here on the copy has been exact, and so has had the same waits as any other. Before, it
+   * may have been spared some by a summary from the future.
+   */
+  long began() {
+    return began;
   }
 
   long since() {

@@ -75,7 +75,8 @@ final class PageSearch {
    *
    * @param wanted it ends soon after this many new matches
    */
-  static Found run(Engine engine, CopyHistory history, PageQuestion question, int wanted) {
+  static Found run(Engine engine, CopyHistory history, PageQuestion asked, int wanted) {
+    PageQuestion question = asked.after() < history.began() ? asked.owingAll() : asked;
     PageSearch search = new PageSearch(question);
     List<CopyHistory.Step> later = history.backTo(question.at());
     IntArrayList hashes;
@@ -86,8 +87,7 @@ final class PageSearch {
       List<CopyHistory.Step> steps = history.after(question.after());
       List<CopyHistory.Step> earlier = steps.subList(later.size(), steps.size());
       hashes = search.candidates(engine, earlier);
-      // A step does not tell of a wait that began and ended within it.
-      if (question.owedAfter() < question.after() && history.knows(question.after())) {
+      if (question.owedAfter() < question.after()) {
         search.noteEndedWaits(earlier);
       }
       engine.forEachShortHash(question.fromHash(), search.toHash, hashes::add);

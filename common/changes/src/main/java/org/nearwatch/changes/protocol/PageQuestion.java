@@ -14,6 +14,11 @@ import org.nearwatch.core.wire.WireWriter;
  */
 public record PageQuestion(
     int group, long owedAfter, long after, long at, long fromHash, long toHash) {
+  /** The same for a copy that cannot tell which results were left out. */
+  public PageQuestion owingAll() {
+    return new PageQuestion(group, owedAfter, owedAfter, at, fromHash, toHash);
+  }
+
   public void write(WireWriter out) {
     out.varint(group).varint(owedAfter).varint(after).varint(at).varint(fromHash).varint(toHash);
   }
