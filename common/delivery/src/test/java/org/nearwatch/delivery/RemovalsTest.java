@@ -174,9 +174,6 @@ class RemovalsTest {
 
   /** Spares move up a little faster than the link's 32 fetches can get their bodies. */
   @Test
-  @KnownBug(
-      value = "new watches get no fetch while older ones are queued for theirs",
-      failsWith = "[first results after 5 s]")
   void aBacklogOfFetchesDoesNotShutOutNewStreams() {
     List<SubscriptionKey> crowd = new ArrayList<>();
     for (int word = 0; word < 100; word++) {

@@ -12,7 +12,10 @@ final class Owed {
   /** Reads go first: they are few, and run out of time. */
   private final SequencedSet<Request> reads = new LinkedHashSet<>();
 
-  /** Someone who was being served is waiting for these. */
+  /**
+   * Someone who was being served is waiting for these. They have only every second turn, since a
+   * backlog of them need never end.
+   */
   private final SequencedSet<Request> resuming = new LinkedHashSet<>();
 
   /**
@@ -29,6 +32,7 @@ final class Owed {
   /** These have every second turn, so that readers pass a crowd that does not read. */
   private final SequencedSet<Request> onTrial = new LinkedHashSet<>();
 
+  private boolean isResumersTurn;
   private boolean isTrialsTurn;
   private int turn;
 
@@ -61,7 +65,8 @@ final class Owed {
     if (!reads.isEmpty()) {
       return reads.removeFirst();
     }
-    if (!resuming.isEmpty()) {
+    isResumersTurn = !isResumersTurn;
+    if (!resuming.isEmpty() && (isResumersTurn || (onTrial.isEmpty() && starting.isEmpty()))) {
       return resuming.removeFirst();
     }
     isTrialsTurn = !isTrialsTurn;
