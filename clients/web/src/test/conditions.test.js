@@ -22,6 +22,24 @@ test("a condition that might mean something else is refused", () => {
   for (const line of lines) assert.throws(() => parseConditions(line), SyntaxError, line);
 });
 
+test("a value that is nearly a number is refused unless it is in quotes", () => {
+  for (const value of ["20-50", "20 – 50", "20..50", "20 to 50", "20+", "€20", "20 €", "19.99-25€"]) {
+    assert.throws(() => parseConditions(`price = ${value}`), /no plain number/, value);
+    assert.deepEqual(parseConditions(conditionTexts({ price: value })[0]), { price: value });
+  }
+  assert.deepEqual(parseConditions("day = 2030-01-31, model = 3-series"), { day: "2030-01-31", model: "3-series" });
+});
+
+test("“or” may be in capitals", () => {
+  assert.deepEqual(parseConditions("price = 20 OR 30, state = WA or OR"), { price: [20, 30], state: ["WA", "OR"] });
+});
+
+test("a sign that is not offered is named", () => {
+  for (const sign of ["<", ">", "!=", "<>"]) {
+    assert.throws(() => parseConditions(`price ${sign} 100`), new RegExp(`“${sign}” is not offered`));
+  }
+});
+
 test("conditions that the page writes back into its form mean the same", () => {
   const texts = ["", " ", "1", "true", "or", "a or b", "a, b", 'x"\\', "<=", "__proto__", "12345678901234567890", "é"];
   for (const text of texts) {

@@ -20,6 +20,8 @@ const SHOWN_PROBLEMS = 3;
 /** Each node adds over a kilobyte to the answer, so a large cluster is asked less often. */
 const PAUSE_MS_A_NODE = 5;
 
+const PAUSED = "the planner is paused";
+
 export class ClusterPanel {
   #rates = new Rates();
   #session;
@@ -58,11 +60,12 @@ export class ClusterPanel {
       if (mark !== this.#planMark) {
         this.#plan = await client.call("GET", "/v1/plan");
         this.#planMark = mark;
-        say("moves", `${figure(cluster.moves)} in all`);
+        say("moves", `${figure(cluster.moves)} moves in all`);
         showEvents(cluster.events);
       }
       badge("health", cluster.healthy ? "healthy" : "not healthy", cluster.healthy ? "good" : "bad");
       showProblems(cluster.problems);
+      say("cluster-warning", [...(cluster.paused ? [PAUSED] : []), ...cluster.warnings].join("\n"));
       this.#showFigures(cluster.nodes, cluster.groups);
       this.#showLoads(cluster.nodes);
     } catch (failure) {
@@ -114,8 +117,11 @@ export class ClusterPanel {
 
 /** @param {string[]} problems with the causes first */
 function showProblems(problems) {
-  const more = problems.length - SHOWN_PROBLEMS;
-  say("cluster-problem", [...problems.slice(0, SHOWN_PROBLEMS), ...(more > 0 ? [`and ${more} more`] : [])].join("\n"));
+  const more = problems.slice(SHOWN_PROBLEMS);
+  say("cluster-problem", problems.slice(0, SHOWN_PROBLEMS).join("\n"));
+  say("more-count", `and ${more.length} more`);
+  say("more-list", more.join("\n"));
+  byId("more-problems").hidden = more.length === 0;
 }
 
 /** @param {PlanEvent[]} events */

@@ -7,11 +7,14 @@
 export const COMMA = /[;，、；،]|(?<!\d),|,(?!\d)/;
 
 const QUOTED = /"(?:[^"\\]|\\.)*"/;
-const OR = /\s+or\s+/;
+const OR = /\s+or\s+/i;
 const CONDITION = new RegExp(`^(${QUOTED.source}|[^"<>=!≤≥]+?)\\s*(<=|>=|[≤≥]|==?)\\s*(.+)$`);
 
 /** A postcode such as 01067 is no number. */
 const NUMBER = /^-?(0|[1-9]\d*)(\.\d+)?(e[-+]\d+)?$/;
+
+/** Such as 20-50, 20+ or €20. As text, it would match no number. */
+const ALMOST_NUMBER = /^\p{Sc}|^\d[\d.,]*\s*(\p{Sc}|\+$|([-–—]|\.\.+|to)\s*\p{Sc}?\d[\d.,]*\s*\p{Sc}?$)/iu;
 
 /** Text that needs no quotes, unless it reads as a number, a boolean or a list. */
 const PLAIN = /^[\p{L}\p{N}_.-]+( [\p{L}\p{N}_.-]+)*$/u;
@@ -27,6 +30,10 @@ export function parseConditions(line) {
   // A phone types curled quotes.
   for (const condition of split(line.replace(/[“”„]/g, '"'), COMMA)) {
     const [, left, sign, right] = condition.match(CONDITION) ?? [];
+    const [otherSign] = condition.replace(QUOTED, "").match(/[<>=!≠]*[<>!≠][<>=]*/) ?? [];
+    if (!sign && otherSign && !/^[<>]=$/.test(otherSign)) {
+      throw new SyntaxError(`“${condition}” needs =, <= or >=, since “${otherSign}” is not offered`);
+    }
     if (!sign) throw new SyntaxError(`“${condition}” needs a name, then =, <= or >=, and a value`);
     const name = unquoted(left);
     const values = split(right, OR).map(parseValue);
@@ -57,7 +64,7 @@ export function conditionTexts(where = {}) {
  * @param {RegExp} separator
  */
 function split(text, separator) {
-  const either = new RegExp(`${QUOTED.source}|${separator.source}`, "g");
+  const either = new RegExp(`${QUOTED.source}|${separator.source}`, "gi");
   const lines = text.replace(either, (found) => (found[0] === '"' ? found : "\n")).split("\n");
   return lines.map((piece) => piece.trim()).filter(Boolean);
 }
@@ -85,6 +92,9 @@ function isRange(wish) {
 /** @param {string} text */
 function parseValue(text) {
   if (text === "true" || text === "false") return text === "true";
+  if (ALMOST_NUMBER.test(text)) {
+    throw new SyntaxError(`“${text}” is no plain number; give a range with >= and <=, or put text in quotes`);
+  }
   if (!NUMBER.test(text)) return unquoted(text);
   if (Math.abs(Number(text)) > Number.MAX_SAFE_INTEGER) throw new SyntaxError(`a browser would round ${text}`);
   return Number(text);
@@ -102,6 +112,11 @@ function unquoted(text) {
 /** @param {Value} value */
 function valueText(value) {
   if (typeof value !== "string") return String(value);
-  const isPlain = PLAIN.test(value) && !OR.test(` ${value} `) && !NUMBER.test(value) && parseValue(value) === value;
+  const isPlain =
+    PLAIN.test(value) &&
+    !OR.test(` ${value} `) &&
+    !NUMBER.test(value) &&
+    !ALMOST_NUMBER.test(value) &&
+    parseValue(value) === value;
   return isPlain ? value : `"${value.replace(/["\\]/g, "\\$&")}"`;
 }

@@ -42,7 +42,10 @@ export class Demo {
     inputById("existing").checked = true;
     const takeDown = inputById("take-down");
     nearest.onMatches = ([first]) => Object.assign(takeDown, { disabled: !first, value: first?.id ?? "" });
-    takeDown.addEventListener("click", () => this.#press(`/demo/take-down/${encodeURIComponent(takeDown.value)}`));
+    takeDown.addEventListener("click", ({ detail: clicks }) => {
+      // By a double click's second half, the next listing is the nearest.
+      if (clicks < 2) this.#press(`/demo/take-down/${encodeURIComponent(takeDown.value)}`);
+    });
     for (const word of state.words) {
       const chip = byId("suggestions").appendChild(element("button", "", word));
       chip.addEventListener("click", () => {

@@ -12,6 +12,8 @@ const SLACK_ZOOMS = 0.75;
 /** The share of the circle's width that stays free on each side. */
 const MARGIN = 0.15;
 
+const MOVING_KEY = /^(Arrow|[-+=_]$)/;
+
 export class NearestMap {
   #map;
   #pin = L.layerGroup();
@@ -27,9 +29,9 @@ export class NearestMap {
   constructor(map) {
     this.#map = map.addLayer(this.#found).addLayer(this.#proposed).addLayer(this.#pin);
     map.on("dragstart", () => this.stopFollowing()).on("resize", () => this.#fit());
-    for (const gesture of ["wheel", "keydown"]) {
-      map.getContainer().addEventListener(gesture, () => this.stopFollowing(), { capture: true, passive: true });
-    }
+    const early = { capture: true, passive: true };
+    map.getContainer().addEventListener("wheel", () => this.stopFollowing(), early);
+    map.getContainer().addEventListener("keydown", ({ key }) => MOVING_KEY.test(key) && this.stopFollowing(), early);
     map.getContainer().addEventListener("touchstart", ({ touches }) => touches.length > 1 && this.stopFollowing());
     map.zoomControl.getContainer()?.addEventListener("pointerdown", () => this.stopFollowing());
     byId("fit").addEventListener("click", () => this.#follow());

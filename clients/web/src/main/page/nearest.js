@@ -5,7 +5,7 @@ import { Liveness } from "./liveness.js";
 import { MatchList } from "./match-list.js";
 import { NearestMap } from "./nearest-map.js";
 import { NearwatchError } from "./nearwatch.js";
-import { describe, fillForm, isSameSearch, readForm } from "./search-form.js";
+import { describe, fillForm, inFormsWords, isSameSearch, readForm } from "./search-form.js";
 import { Searches } from "./searches.js";
 import { Stored } from "./stored.js";
 
@@ -19,6 +19,8 @@ const STORED_AS = `nearwatch ${new URL(".", location.href).pathname}`;
 
 /** A healthy cluster has long answered by then. */
 const PUZZLING_MS = 2000;
+
+const STOP_FAILED = "Stop failed";
 
 const ENDINGS = {
   unsubscribed: "The subscription was ended elsewhere.",
@@ -134,7 +136,7 @@ export class Nearest {
       if (asked !== this.#asked) return;
       byId("ask").ariaBusy = "false";
       const unchanged = this.#current ? " The list is unchanged." : "";
-      say("problem", `Watch failed: ${this.#session.explain(failure)}.${unchanged}`);
+      say("problem", `Watch failed: ${inFormsWords(this.#session.explain(failure))}.${unchanged}`);
     } finally {
       clearTimeout(puzzling);
     }
@@ -146,12 +148,16 @@ export class Nearest {
     this.#asked++;
     this.#stopping = id;
     byId("ask").ariaBusy = "false";
+    say("problem", "");
+    say("stop", "Stopping");
     try {
       await unsubscribe(this.#session.impatientClient(), id);
       this.#forget(id);
     } catch (failure) {
       if (id === this.#stopping) this.#stopping = "";
-      if (id === this.#current?.search.id) say("problem", `Stop failed: ${this.#session.explain(failure)}.`);
+      if (id === this.#current?.search.id) say("problem", `${STOP_FAILED}: ${this.#session.explain(failure)}.`);
+    } finally {
+      say("stop", "Stop");
     }
   }
 
@@ -198,6 +204,7 @@ export class Nearest {
     say("hint", search ? "" : "Click the map to pin a location.");
     for (const id of ["radius", "position"]) say(id, "–");
     byId("ask").ariaBusy = "false";
+    if (!search && document.activeElement === byId("stop")) byId("watch").focus();
     byId("watching").hidden = !search;
     byId("matches").dataset.subscription = search?.id ?? "";
     if (!search) return;
@@ -216,7 +223,10 @@ export class Nearest {
    * @returns {import("./nearwatch.js").Listener}
    */
   #listener(search) {
+    let wasInterrupted = false;
     const reach = (/** @type {number} */ position) => {
+      if (wasInterrupted && byId("problem").textContent?.startsWith(STOP_FAILED)) say("problem", "");
+      wasInterrupted = false;
       say("position", figure(position));
       this.liveness.reach(position);
     };
@@ -226,7 +236,10 @@ export class Nearest {
         this.#show(result, search);
         reach(result.position);
       },
-      onInterruption: (cause) => this.liveness.interrupt(cause.message),
+      onInterruption: (cause) => {
+        wasInterrupted = true;
+        this.liveness.interrupt(cause.message);
+      },
       onEnd: (id, reason) => {
         this.#forget(id);
         if (id !== this.#stopping) say("problem", `${ENDINGS[reason]} Press Watch to start again.`);

@@ -28,6 +28,17 @@ export function readForm() {
   };
 }
 
+/**
+ * Calls the field that a refusal begins with by its label in the form.
+ * @param {string} refusal
+ */
+export function inFormsWords(refusal) {
+  return refusal.replace(
+    /^(where|all|none)(?=[.[]| must| has)/,
+    (id) => `“${inputById(id).labels?.[0].textContent?.trim()}”`,
+  );
+}
+
 /** @param {Subscription} search */
 export function fillForm(search) {
   for (const [id, text] of Object.entries(fieldsOf(search))) inputById(id).value = text;

@@ -44,8 +44,18 @@ test("the demo", async (t) => {
     await page.locator("#matches li", { hasText: "Stolen bike" }).waitFor({ state: "detached" });
   });
 
+  await t.test("takes only one listing down for a double click", async () => {
+    const asked = [];
+    page.on("request", (request) => request.url().includes("/take-down/") && asked.push(request.url()));
+    await page.dblclick("#take-down");
+    await page.waitForRequest("**/demo");
+    await until(() => assert.equal(asked.length, 1));
+  });
+
   await t.test("says why a button failed, and takes that back", async () => {
-    await page.route("**/demo/hotspot", (route) => route.fulfill({ status: 409, json: { detail: "not now" } }));
+    await page.route("**/demo/hotspot", (route) =>
+      route.fulfill({ status: 409, json: { status: 409, detail: "not now" } }),
+    );
     await page.click("[data-press=hotspot]");
     await page.getByText("not now").waitFor();
     await page.unrouteAll({ behavior: "wait" });
@@ -84,6 +94,10 @@ test("the demo", async (t) => {
     });
     await page.click("[data-press=kill]");
     await page.locator("[data-press=kill]:disabled").waitFor();
+    const desktop = page.viewportSize();
+    await page.setViewportSize({ width: 390, height: 700 });
+    await page.locator("[data-press=kill] small", { hasText: "is dead" }).waitFor();
+    await page.setViewportSize(desktop);
     await page.locator("#matchers .down").first().waitFor();
     await page.locator("[data-press=kill]:enabled").waitFor();
     await page.locator("#matchers .down").first().waitFor({ state: "detached" });
