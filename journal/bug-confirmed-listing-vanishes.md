@@ -15,7 +15,7 @@
 
 These were worked through against the code, and only the last was built.
 
-**Fix.** The answer to a `PUT`, a put line and a `GET` has `lifetime_expires_at`. It is not called `expires_at`, since a program that reads a post and puts it back would then change it. A sender who wants more gives an `expires_at`.
+**Fix.** The answer to a `PUT`, a put line and a `GET` has `lifetime_expires_at`. It is not called `expires_at`, since a program that reads a post and puts it back would then change it. Both clients' receipts have it, and a load names the first such time. A sender who wants more gives an `expires_at`.
 
 **Test.** `EditorTest.eachPutIsToldWhenTheClustersLifetimeWillRemoveItsPost`.
 

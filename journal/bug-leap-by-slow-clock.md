@@ -24,3 +24,6 @@ When a node of the higher history returns, the log takes no writes, and the next
 | Refuse a clock that is before the disk's newest file | The earlier leap came after this disk's last write, so a clock between the two passes. And one file with a wrong date would block the last resort for a log that is down |
 | Leap to a random place | Positions would hardly ever be given twice, but would go back half the time, also with a right clock |
 | Record each leap on the other nodes' disks | The case is that none of them runs. One that runs already reports its position |
+
+**Narrowed since.** An entry's time is now [that of most hosts](time-by-most-hosts.md), if the leader has heard another. So one slow clock lowers a leap only while no other host reports, or if the hosts are tied. The argument above stands for that case,
+and for clocks that are all set back. A floor that the operator gives was not built: one who knows the last position can as well set the clock.

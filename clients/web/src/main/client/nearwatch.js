@@ -51,6 +51,7 @@ export { NearwatchError };
  * @property {boolean} duplicate An earlier try had stored it, or it is a put that equals the live post.
  * @property {number} [replaced] The position of the post that a put replaced.
  * @property {boolean} [removed] Whether a withdrawal found a live post.
+ * @property {string} [lifetime_expires_at] When the cluster's lifetime removes a put's post.
  */
 
 /** @typedef {Post & {id: string, position: number, text: string, keywords: string[], distance_m: number}} Match */

@@ -3,6 +3,7 @@ package org.nearwatch.cli.user;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Instant;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -59,6 +60,7 @@ final class Outcomes {
   private long withdrawn;
   private long repeated;
   private long rejected;
+  private @Nullable Instant firstLifeEnd;
   private boolean inDoubt;
   private boolean hasWithdrawnAll = true;
   private long reportedAtNanos = System.nanoTime();
@@ -134,6 +136,11 @@ final class Outcomes {
       if (stored + repeated + withdrawn + rejected > 0) {
         err.println(tally());
       }
+      if (firstLifeEnd != null) {
+        err.println(
+            "unchanged rows leave from %s on, since a load does not renew post_lifetime_seconds; to keep them, give them an expires_at"
+                .formatted(firstLifeEnd));
+      }
     }
   }
 
@@ -208,6 +215,10 @@ final class Outcomes {
       repeated += (receipt.removed() || row.isOfPreviousExport()) ? 0 : 1;
     } else if (receipt.duplicate()) {
       repeated++;
+      Instant end = receipt.lifetimeExpiresAt();
+      if (end != null && (firstLifeEnd == null || end.isBefore(firstLifeEnd))) {
+        firstLifeEnd = end;
+      }
     } else {
       stored++;
       replaced += receipt.replaced() == 0 ? 0 : 1;

@@ -219,6 +219,16 @@ class LoadPlanTest {
   }
 
   @Test
+  void aLoadSaysWhenTheClustersLifetimeWillRemoveUnchangedRows() throws Exception {
+    String previous = loadFirst(table(0, 3));
+    site.lifeEnd = Instant.parse("2099-01-01T00:00:00Z");
+
+    assertThat(site.load(site.save(table(0, 3)), previous)).isZero();
+
+    assertThat(site.err.toString()).contains("unchanged rows leave from 2099-01-01T00:00:00Z on");
+  }
+
+  @Test
   void aFileThatChangesAfterItWasOpenedIsNeverReadInItsNewForm() throws Exception {
     Path export = site.save(table(0, 3));
     try (FileText text = FileText.of(export)) {

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.client.Receipt;
 import org.nearwatch.gateway.Problem;
 import org.nearwatch.gateway.json.RecordJson;
@@ -32,6 +33,7 @@ final class StandInSite implements Destination {
   final StringWriter err = new StringWriter();
   final List<String> sources = new ArrayList<>();
   boolean canFence = true;
+  @Nullable Instant lifeEnd;
   Instant time = Instant.now();
 
   /** After so many writes the next takes effect with no answer, and all later ones are lost. */
@@ -85,7 +87,7 @@ final class StandInSite implements Destination {
           byte[] post = recordOf(fields);
           ObjectNode live = posts.get(id);
           if (live != null && RecordJson.haveSameFields(post, recordOf(live))) {
-            return new Receipt(id, 1, true);
+            return new Receipt(id, 1, true, 0, false, lifeEnd);
           }
           posts.put(id, fields);
           alerts.add(id);

@@ -1,6 +1,7 @@
 package org.nearwatch.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -356,11 +357,13 @@ final class WriteQueue {
   }
 
   private static Receipt receipt(JsonNode answer) {
+    String lifeEnd = answer.path("lifetime_expires_at").textValue();
     return new Receipt(
         answer.path("id").asText(),
         answer.path("position").asLong(),
         answer.path("duplicate").asBoolean(),
         answer.path("replaced").asLong(),
-        answer.path("removed").asBoolean());
+        answer.path("removed").asBoolean(),
+        lifeEnd == null ? null : Instant.parse(lifeEnd));
   }
 }

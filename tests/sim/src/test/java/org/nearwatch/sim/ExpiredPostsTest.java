@@ -11,9 +11,11 @@ import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.record.Fill;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.delivery.ReadOutcome;
 import org.nearwatch.delivery.SharedPost;
 import org.nearwatch.feed.Write;
+import org.nearwatch.testkit.KnownBug;
 
 /** A post whose time has passed enters no result. */
 class ExpiredPostsTest {
@@ -59,6 +61,23 @@ class ExpiredPostsTest {
           .extracting(SharedPost::position)
           .containsExactly(far);
     }
+  }
+
+  @Test
+  @KnownBug(
+      value = "a POST looks nothing up, so only a sweep removes the old post",
+      failsWith = "the versions in the result")
+  void aPostThatReusesALiveIdNeverShowsBesideTheOldOne() {
+    byte[] two =
+        Records.subscribe(
+            0, 0, 2, "lamp".getBytes(UTF_8), SubscribeFacts.plain(1, false, 1), new byte[4]);
+    Subscription search = bazaar.feed.subscription(bazaar.write(new Write(two, null)));
+    bazaar.write(expiring(1, PostFacts.NEVER));
+    bazaar.delay(Role.STORE, Role.LOG, 400);
+
+    long again = bazaar.write(expiring(1, PostFacts.NEVER));
+
+    assertThat(bazaar.result(search)).as("the versions in the result").containsExactly(again);
   }
 
   private List<Long> filled() {

@@ -10,7 +10,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Setting;
+import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.Problem;
+import org.nearwatch.testkit.KnownBug;
 
 /** No one host's clock removes a post or keeps it, and a wrong one is named. */
 class WrongClocksTest {
@@ -81,6 +83,24 @@ class WrongClocksTest {
     bazaar.write(Bazaar.lamp(1));
 
     assertThat(bazaar.world.wallMillis() - bazaar.feed.wallMillis()).isBetween(0L, 1000L);
+  }
+
+  @Test
+  @KnownBug(
+      value = "an equal put keeps the old post, with its expiry",
+      failsWith = "the post that was put again")
+  void anEqualPutRenewsTheLifetime() {
+    byte[] id = {'1'};
+    Write put = Write.draft(id, Bazaar.lamp(1).record(), null, id);
+    bazaar.write(put);
+    bazaar.world.runFor(LIFETIME_MILLIS * 3 / 4);
+
+    bazaar.write(put);
+    bazaar.world.runFor(LIFETIME_MILLIS / 2);
+
+    assertThat(bazaar.feed.liveAt("1", bazaar.feed.end()))
+        .as("the post that was put again")
+        .hasSize(1);
   }
 
   private void assertLivesItsTime(int lamp) {
