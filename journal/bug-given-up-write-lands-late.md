@@ -12,6 +12,8 @@ Naming the keys that were given up, in the later write, was the other option. It
 
 A write under a `Claim` is outside the client's source. Giving one up spends the claim, and its later writes fail unsent.
 
-**Cost.** One header, and one claim after a failure. A proxy must pass on `/v1/sources/`. Until the upgrade is finalized, nothing is fenced.
+**The first fix had two holes**, which a tester of writes found. Spending a claim did not protect the client's writes outside it. So that source is claimed too, unless somebody has since. And the client forgot its debt when the cluster could not fence yet, so a try could outlast `finalize`. It now asks again before each batch.
 
-**Tests.** `both-clients.txt`, and `LateWritersIT` on a real cluster. That also holds back the first try of a put that changes nothing, in case the log kept no key for it. It does.
+**Cost.** One header, and one claim after a failure. A proxy must pass on `/v1/sources/`. Until the upgrade is finalized, nothing is fenced, and a client that has given a write up makes one more call for each batch.
+
+**Tests.** `both-clients.txt`, and `LateWritersIT` on a real cluster. That also holds back the first try of a put that changes nothing, to show that the log keeps its key too.

@@ -22,6 +22,7 @@ const READS = {
 const WRITES = {
   post: (client, id) => client.post({ ...POST, id }),
   put: (client, id) => client.put({ ...POST, id }),
+  putUnder: (client, fence) => client.put({ id: "a", fence }),
   withdraw: (client, id) => client.withdraw(id),
   subscribe: (client, key) => client.subscribe({ ...SEARCH, key }),
   unsubscribe: (client, id) => client.unsubscribe(id),
@@ -44,7 +45,9 @@ async function outcomeOf(client, line) {
 
 function requestOf({ method, url, headers }, body) {
   const request = `${method} ${url.split("?")[0]}`;
-  if (request !== "POST /v1/batch") return request.replace(/POST \/v1\/sources\/client:[\w-]+\/claim/, "claim");
+  if (request !== "POST /v1/batch") {
+    return `${request} ${body}`.replace(/POST \/v1\/sources\/client:[\w-]+\/claim \{}/, "claim").trim();
+  }
   const lines = body === "" ? [] : body.split("\n").map((line) => JSON.parse(line));
   const writes = lines.map(({ op, id, key }) => `${op} ${id ?? key}`).join(", ");
   return `batch ${headers["nearwatch-seen"]} ${headers["nearwatch-fence"]?.split("@")[1]} ${writes}`.trim();

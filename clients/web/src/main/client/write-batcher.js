@@ -32,7 +32,7 @@ export class WriteBatcher {
         json,
         postId: write.op.endsWith("subscribe") ? undefined : String(write.id),
         freesRoom: write.op === "unsubscribe" || write.op === "withdraw",
-        hasOwnFence: typeof write.fence === "string",
+        fence: write.fence ?? undefined,
         since: performance.now(),
         inDoubt: false,
         latestDate: Infinity,

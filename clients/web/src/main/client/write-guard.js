@@ -18,20 +18,27 @@ import { randomName } from "./random-name.js";
 /** A quarter of the time for which a date is good at 65,000 writes a second. */
 const FRESH_MS = 30_000;
 
+/** A gateway refuses a line with any other. */
+const FENCE = /^[A-Za-z0-9][\w.:-]{0,127}@(0|[1-9]\d{0,15})$/;
+
 /**
  * Sends a queue's batches so that no try is stored twice, or after a later write.
  *
  * Each try is dated by a position that the feed had reached before any try could have stored one of its writes. So
  * it gets 412 long before the log forgets that write's key.
  *
- * Each try also names a source that is the client's alone. After a write to a post is given up in doubt, the source
+ * Each try also names a source that is the client's alone. After a write to a post is given up in doubt, its source
  * is claimed before the next is sent, which fences the old tries.
  */
 export class WriteGuard {
   #gateways;
   #source = "";
   #epoch = 0;
-  #owesClaim = false;
+  /**
+   * The fences, as NAME@P, under which writes were given up and may still be stored.
+   * @type {Set<string>}
+   */
+  #open = new Set();
   /** A position that the feed has reached. */
   #seen = 0;
   /** By the time of day, which also runs while a laptop sleeps. */
@@ -50,7 +57,9 @@ export class WriteGuard {
   async send(gateway, lines) {
     this.#source ||= `client:${randomName()}`;
     try {
-      if (this.#owesClaim && lines.some(({ postId }) => postId !== undefined)) await this.#claim(gateway);
+      if (this.#open.size > 0 && lines.some(({ postId }) => postId !== undefined)) {
+        for (const fence of this.#open) await this.#close(gateway, fence);
+      }
       if (Math.abs(Date.now() - this.#seenAt) > FRESH_MS) await this.#refresh(gateway);
     } catch (cause) {
       throw beforeSending(this.#gateways.named(gateway, cause));
@@ -64,22 +73,34 @@ export class WriteGuard {
     }
   }
 
-  /** @param {number} gateway */
-  async #claim(gateway) {
+  /**
+   * A source that others use too is claimed only if none of them has, so no successor loses it.
+   * @param {number} gateway
+   * @param {string} fence
+   */
+  async #close(gateway, fence) {
+    const [source, since] = fence.split("@");
+    const isOwn = source === this.#source;
     try {
-      const text = await this.#gateways.ask(gateway, "POST", `/v1/sources/${this.#source}/claim`, { body: "{}" });
+      const body = isOwn ? "{}" : `{"since":${since}}`;
+      const text = await this.#gateways.ask(gateway, "POST", `/v1/sources/${source}/claim`, { body });
       const epoch = jsonOrNothing(text)?.epoch;
       if (!Number.isInteger(epoch)) throw foreignAnswer();
-      this.#epoch = epoch;
+      if (isOwn) this.#epoch = epoch;
     } catch (cause) {
       const failure = this.#gateways.named(gateway, cause);
       // A token that may not post gets that answer for each post, and its other writes go on.
-      if (failure.status === 403 && failure.fromGateway) return;
-      if (!saysThatNothingIsFenced(failure)) {
+      if ((failure.status === 403 && failure.fromGateway) || saysThatNothingIsFenced(failure)) return;
+      const isNoFence = failure.status === 400 && failure.fromGateway && !isOwn;
+      if (!problemOf(failure).fenced && !isNoFence) {
         throw adding(failure, "a write that was given up must first be fenced, by a call to /v1/sources/");
       }
     }
-    this.#owesClaim = false;
+    this.#open.delete(fence);
+  }
+
+  get #fence() {
+    return `${this.#source}@${this.#epoch}`;
   }
 
   /**
@@ -105,7 +126,7 @@ export class WriteGuard {
   #post(gateway, body, date) {
     const headers = new Headers(this.#gateways.headers);
     headers.set("nearwatch-seen", String(date));
-    headers.set("nearwatch-fence", `${this.#source}@${this.#epoch}`);
+    headers.set("nearwatch-fence", this.#fence);
     return this.#gateways.ask(gateway, "POST", "/v1/batch", { body, headers });
   }
 
@@ -157,7 +178,8 @@ export class WriteGuard {
    * @param {NearwatchError} cause
    */
   giveUp(line, cause) {
-    if (line.inDoubt && line.postId !== undefined && !line.hasOwnFence) this.#owesClaim = true;
+    const fence = String(line.fence ?? this.#fence);
+    if (line.inDoubt && line.postId !== undefined && FENCE.test(fence)) this.#open.add(fence);
     line.reject(line.inDoubt ? afterDoubt(cause) : cause);
   }
 }

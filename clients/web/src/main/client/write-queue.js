@@ -11,7 +11,7 @@ import { WriteGuard } from "./write-guard.js";
  * @property {string} json
  * @property {string | undefined} postId Of a post, a put or a withdrawal. The writes to one id never change places.
  * @property {boolean} freesRoom An unsubscribe or a withdrawal, which a full cluster still takes.
- * @property {boolean} hasOwnFence The line names a source, so it is not under the client's own.
+ * @property {string | undefined} fence Its own source and epoch, in place of the client's.
  * @property {number} since When its patience began.
  * @property {boolean} inDoubt Some try may have stored it, or may yet.
  * @property {number} latestDate The latest position by which a try may be dated.
@@ -218,7 +218,7 @@ export class WriteQueue {
       const refused = refusal(error.status, error);
       if (isInDoubt(refused)) this.#guard.doubt(line);
       if (error.full) this.#metFullLog = true;
-      const isOwnFence = error.fenced === true && !line.hasOwnFence;
+      const isOwnFence = error.fenced === true && line.fence === undefined;
       if (isOwnFence) this.#guard.wasFenced(refused);
       const isFinal = !refused.passing && !isOwnFence;
       if (isFinal && refused.status !== 403) {

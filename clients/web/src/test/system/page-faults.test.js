@@ -30,8 +30,8 @@ test("the page under faults", async (t) => {
 
   const refuseUnsubscribes = () =>
     page.route("**/v1/batch", (route) =>
-      route.request().postData().includes("unsubscribe")
-        ? route.fulfill({ status: 403, json: { detail: "not with this token" } })
+      route.request().postData()?.includes("unsubscribe")
+        ? route.fulfill({ status: 403, json: { status: 403, detail: "not with this token" } })
         : route.fallback(),
     );
 

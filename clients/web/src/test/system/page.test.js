@@ -145,7 +145,9 @@ test("the page", async (t) => {
 
   await t.test("does not say live while its stream moves but is behind", async () => {
     const read = /\/v1\/subscriptions\/[^/]+$/;
-    await page.route(read, (route) => route.fulfill({ json: { position: 2 ** 50, matches: [] } }));
+    await page.route(read, (route) =>
+      route.fulfill({ json: { id: route.request().url().split("/").pop(), position: 2 ** 50, matches: [] } }),
+    );
     await badge("held up");
     assert.match(await page.textContent("#stale"), /^the cluster is behind\. .* since \d\d:\d\d/);
     await page.unroute(read);

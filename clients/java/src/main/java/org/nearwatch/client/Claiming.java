@@ -6,6 +6,8 @@ import java.util.UUID;
 
 /** The calls by which a writer claims a source. */
 final class Claiming {
+  static final String SOURCE = "[A-Za-z0-9][A-Za-z0-9._:-]{0,127}";
+
   private Claiming() {}
 
   static String fence(String source, long position) {
@@ -17,7 +19,7 @@ final class Claiming {
    * try that a proxy holds cannot take the source from a later writer.
    */
   static OptionalLong claim(Gateways gateways, String source) throws InterruptedException {
-    if (!source.matches("[A-Za-z0-9][A-Za-z0-9._:-]{0,127}")) {
+    if (!source.matches(SOURCE)) {
       throw new IllegalArgumentException(
           "a source is 1 to 128 of A-Z a-z 0-9 . _ : -, and begins with a letter or digit, got "
               + source);

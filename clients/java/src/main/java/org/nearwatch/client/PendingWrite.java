@@ -16,8 +16,8 @@ final class PendingWrite {
   /** An unsubscribe or a withdrawal, which a full cluster still takes. */
   final boolean freesRoom;
 
-  /** The line names a source, so it is not under the client's own. */
-  final boolean hasOwnFence;
+  /** Its own source and epoch, in place of the client's. */
+  final @Nullable String fence;
 
   final @Nullable Claim claim;
   final CompletableFuture<Receipt> outcome = new CompletableFuture<>();
@@ -37,7 +37,7 @@ final class PendingWrite {
     json = Json.encodable(Json.line(line)).getBytes(UTF_8);
     postId = op.endsWith("subscribe") ? null : line.path("id").asText();
     freesRoom = op.equals("unsubscribe") || op.equals("withdraw");
-    hasOwnFence = line.hasNonNull("fence");
+    fence = line.path("fence").textValue();
   }
 
   /** Notes a try of unknown outcome, which was sent when the feed had reached this position. */

@@ -2,8 +2,12 @@ package org.nearwatch.client;
 
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.UUID;
+import java.util.regex.Pattern;
 
 /**
  * Sends a queue's batches so that no try is stored twice, or after a later write. Confined to the
@@ -13,16 +17,21 @@ import java.util.UUID;
  * stored one of its writes. So it gets 412 long before the log forgets that write's key.
  *
  * <p>Each try also names a <em>source</em> that is the client's alone. After a write to a post is
- * given up in doubt, the source is claimed before the next is sent, which fences the old tries.
+ * given up in doubt, its source is claimed before the next is sent, which fences the old tries.
  */
 final class WriteGuard {
   /** A quarter of the time for which a date is good at 65,000 writes a second. */
   private static final Duration FRESH = Duration.ofSeconds(30);
 
+  /** A gateway refuses a line with any other. */
+  private static final Pattern FENCE = Pattern.compile(Claiming.SOURCE + "@(0|[1-9]\\d{0,15})");
+
   private final Gateways gateways;
   private final String source = "client:" + UUID.randomUUID();
   private long epoch;
-  private boolean owesClaim;
+
+  /** The fences, as NAME@P, under which writes were given up and may still be stored. */
+  private final Set<String> open = new LinkedHashSet<>();
 
   /** A position that the feed has reached. */
   private long seen;
@@ -37,8 +46,10 @@ final class WriteGuard {
   /** One try, which gives the body of a 2xx answer. */
   String send(int gateway, List<PendingWrite> batch) throws InterruptedException {
     try {
-      if (owesClaim && batch.stream().anyMatch(write -> write.postId != null)) {
-        claim(gateway);
+      if (!open.isEmpty() && batch.stream().anyMatch(write -> write.postId != null)) {
+        for (String fence : List.copyOf(open)) {
+          close(gateway, fence);
+        }
       }
       if (!hasSeen || Patience.isOver(FRESH, seenNanos)) {
         refresh(gateway);
@@ -61,13 +72,24 @@ final class WriteGuard {
     }
   }
 
-  private void claim(int gateway) throws InterruptedException {
+  /** A source that others use too is claimed only if none of them has, so no successor loses it. */
+  private void close(int gateway, String fence) throws InterruptedException {
+    String[] parts = fence.split("@", -1);
+    boolean isOwn = parts[0].equals(source);
     try {
-      epoch = Claiming.tryClaim(gateways, gateway, source, "{}").orElse(epoch);
-      owesClaim = false;
+      String body = isOwn ? "{}" : "{\"since\":" + parts[1] + "}";
+      OptionalLong claimed = Claiming.tryClaim(gateways, gateway, parts[0], body);
+      if (claimed.isPresent()) {
+        epoch = isOwn ? claimed.getAsLong() : epoch;
+        open.remove(fence);
+      }
     } catch (NearwatchException failure) {
       // A token that may not post gets that answer for each post, and its other writes go on.
-      if (failure.status() != 403 || !failure.isFromGateway()) {
+      boolean mayNotPost = failure.status() == 403 && failure.isFromGateway();
+      boolean isNoFence = failure.status() == 400 && failure.isFromGateway() && !isOwn;
+      if (failure.isFenced() || isNoFence) {
+        open.remove(fence);
+      } else if (!mayNotPost) {
         throw failure.adding("a write that was given up must first be fenced");
       }
     }
@@ -131,9 +153,11 @@ final class WriteGuard {
   /** Fails a write, for a cause that says nothing of its earlier tries. */
   void giveUp(PendingWrite write, NearwatchException cause) {
     if (write.inDoubt && write.postId != null) {
-      if (!write.hasOwnFence) {
-        owesClaim = true;
-      } else if (write.claim != null) {
+      String fence = write.fence == null ? Claiming.fence(source, epoch) : write.fence;
+      if (FENCE.matcher(fence).matches()) {
+        open.add(fence);
+      }
+      if (write.claim != null) {
         write.claim.isSpent = true;
       }
     }

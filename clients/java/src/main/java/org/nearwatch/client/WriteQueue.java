@@ -272,7 +272,7 @@ final class WriteQueue {
         guard.doubt(write);
       }
       metFullLog |= error.path("full").asBoolean();
-      boolean isOwnFence = refusal.isFenced() && !write.hasOwnFence;
+      boolean isOwnFence = refusal.isFenced() && write.fence == null;
       if (isOwnFence) {
         guard.wasFenced(refusal);
       }

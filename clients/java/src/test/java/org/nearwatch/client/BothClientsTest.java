@@ -102,6 +102,7 @@ class BothClientsTest {
     return switch (name) {
       case "post" -> client.post(post);
       case "put" -> client.put(post);
+      case "putUnder" -> client.put(Json.MAPPER.createObjectNode().put("id", "a").put("fence", id));
       case "withdraw" -> client.withdraw(id);
       case "subscribe" -> client.subscribe(search);
       case "unsubscribe" -> client.unsubscribe(id);
@@ -162,7 +163,9 @@ class BothClientsTest {
     String request = exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath();
     String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
     if (!request.equals("POST /v1/batch")) {
-      return request.replaceFirst("POST /v1/sources/client:[\\w-]+/claim", "claim");
+      return (request + " " + body)
+          .replaceFirst("POST /v1/sources/client:[\\w-]+/claim \\{}", "claim")
+          .strip();
     }
     Headers headers = exchange.getRequestHeaders();
     String epoch = String.valueOf(headers.getFirst("Nearwatch-Fence")).replaceFirst(".*@", "");

@@ -204,7 +204,10 @@ class NearwatchSinkTaskTest {
     if (!isFinalized) {
       answer(exchange, 409, problem(409, ",'unfinalized':true"));
     } else if (exchange.getRequestMethod().equals("GET")) {
-      answer(exchange, 200, "{'position':1}");
+      answer(exchange, 200, "{'position':" + epoch + "}");
+    } else if (Json.MAPPER.readTree(exchange.getRequestBody()).path("since").asInt()
+        < epoch.get()) {
+      answer(exchange, 409, problem(409, ",'fenced':true"));
     } else {
       duringClaim.run();
       answer(exchange, 200, "{'epoch':" + epoch.incrementAndGet() + "}");
