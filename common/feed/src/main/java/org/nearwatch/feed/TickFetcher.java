@@ -55,14 +55,14 @@ public final class TickFetcher {
   private final List<Address> logs;
   private final Listener listener;
   private final Loop.Timer watch;
-  private final List<SourceId> sources = new ArrayList<>();
+  private final List<Source> sources = new ArrayList<>();
   private final SortedMap<Long, Fetch> byEnd = new TreeMap<>();
 
   public TickFetcher(Env env, List<Address> logs, Listener listener) {
     this.logs = logs;
     this.listener = listener;
     for (Address log : logs) {
-      sources.add(new SourceId(env, log, sources.size()));
+      sources.add(new Source(env, log, sources.size()));
     }
     watch = env.loop().every(WATCH_MILLIS, this::watch);
   }
@@ -115,7 +115,7 @@ public final class TickFetcher {
     }
   }
 
-  private final class SourceId implements LinkHandler {
+  private final class Source implements LinkHandler {
     final Redial link;
 
     /** How many answers it owes, and for how long it has owed some and given none. */
@@ -124,7 +124,7 @@ public final class TickFetcher {
     long muteMillis;
     private final int index;
 
-    SourceId(Env env, Address log, int index) {
+    Source(Env env, Address log, int index) {
       this.index = index;
       link = new Redial(env, () -> log, ReadProtocol.SINGLE_TICKS, this);
     }
