@@ -50,6 +50,13 @@ final class Cluster implements AutoCloseable {
     return new Cluster(Programs.freshFolder(name), PORT, options, 256, null);
   }
 
+  /** Starts the package in another folder. */
+  static Cluster ofRelease(Path release, String name, String options) throws Exception {
+    Path dir = Programs.freshFolder(name);
+    return new Cluster(
+        release, dir, PORT, layout(PORT, options), "ready http", "-Xms64m -Xmx256m", null);
+  }
+
   /** All others have a store only if their options ask for one. */
   static Cluster withDefaultStores(String name, String options) throws Exception {
     return new Cluster(
@@ -120,8 +127,14 @@ final class Cluster implements AutoCloseable {
         keys);
   }
 
-  /** Waits for any other build on this machine that has the same ports. */
   private Cluster(Path dir, int port, List<String> layout, String ready, String jvm, Path keys)
+      throws Exception {
+    this(Programs.HOME, dir, port, layout, ready, jvm, keys);
+  }
+
+  /** Waits for any other build on this machine that has the same ports. */
+  private Cluster(
+      Path release, Path dir, int port, List<String> layout, String ready, String jvm, Path keys)
       throws Exception {
     this.dir = dir;
     this.keys = keys;
@@ -134,7 +147,7 @@ final class Cluster implements AutoCloseable {
       arguments.add("--keys=" + keys);
     }
     Path output = dir.resolve("up.log");
-    ProcessBuilder command = Programs.nearwatch(arguments).redirectOutput(output.toFile());
+    ProcessBuilder command = Programs.nearwatch(release, arguments).redirectOutput(output.toFile());
     command.environment().put("NEARWATCH_JAVA_OPTS", jvm);
     up = command.start();
     Runtime.getRuntime().addShutdownHook(atExit);

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /** A loaded cluster goes to the {@link NextRelease}. On the way, a node of each role goes back. */
 class UpgradeIT {
@@ -30,11 +31,16 @@ class UpgradeIT {
   private static final String NEW_ENTRY = "feed-entry\5";
   private static final String NEW_STEP = "a step of the next release";
   private static final String NEW_MESSAGE = "a message of the next release";
-  private static final String TOO_NEW = " is at format level 3, and this release knows only";
+  private static final String CLAIM = "/v1/sources/job/claim";
 
   private Cluster cluster;
   private Load load;
   private Path next;
+
+  /** The release that the cluster began with, and its format level. */
+  private Path first = OLD;
+
+  private int firstLevel = 2;
 
   @Test
   void itServesThroughoutAndAnyNodeCanGoBackUntilTheEnd() throws Exception {
@@ -64,6 +70,42 @@ class UpgradeIT {
     }
   }
 
+  /** CI has no earlier release. Give the folder of 0.4.0's unpacked package to run this. */
+  @Test
+  @EnabledIfSystemProperty(named = "faults.previous", matches = ".+")
+  void theLastReleaseComesToThisOneAndFencesOnceFinalized() throws Exception {
+    first = Path.of(System.getProperty("faults.previous")).toRealPath();
+    firstLevel = 1;
+    next = Programs.HOME;
+    try (var started = Cluster.ofRelease(first, "upgrade-from-last", LAYOUT);
+        var clients = new Load(started, POSTS_PER_SECOND, SURGE)) {
+      cluster = started;
+      load = clients;
+      load.recorder.trade(20);
+      load.awaitService();
+      upgradeAllButOneLogNode();
+      restart(machine(3), next);
+      assertThat(cluster.answer("POST", CLAIM, "").body()).contains("unfinalized");
+      Path backup = backUp(next, "during", 0);
+      run(first, 0, "restore", backup, "--dir", Programs.freshFolder("upgrade-restored"));
+      for (Path release : List.of(first, next)) {
+        for (int number = 1; number <= 3; number++) {
+          restart(machine(number), release);
+        }
+      }
+
+      assertThat(finalizeWith(next, 0)).contains("at format level 2");
+      long epoch = cluster.insist("POST", CLAIM, "").required("epoch").asLong();
+      for (NodeProcess log : cluster.withRole("log")) {
+        restart(List.of(log), next);
+      }
+      assertThat(cluster.answer("POST", CLAIM, "{\"since\":" + (epoch - 1) + "}").body())
+          .contains("\"fenced\":true");
+      assertOldNodesAreRefused();
+      load.assertPromisesKept();
+    }
+  }
+
   /** As if the nodes stood on three machines, by their numbers. */
   private List<NodeProcess> machine(int number) {
     return cluster.nodes.stream().filter(node -> node.name.endsWith("-" + number)).toList();
@@ -82,7 +124,7 @@ class UpgradeIT {
         is -> is.path("draining").asBoolean() && !is.path("leader").asBoolean());
     load.awaitService();
     cluster.undrain(last);
-    assertThat(finalizeWith(OLD, 1)).contains("stays at format level 2", "log-3");
+    assertThat(finalizeWith(first, 1)).contains("stays at format level " + firstLevel, "log-3");
   }
 
   private void restart(List<NodeProcess> nodes, Path release) throws Exception {
@@ -103,12 +145,12 @@ class UpgradeIT {
 
   private void startAll(List<NodeProcess> nodes, Path release) throws Exception {
     for (NodeProcess node : nodes) {
-      node.start(word -> word.replace(OLD.toString(), release.toString()));
+      node.start(word -> word.replace(first.toString(), release.toString()));
     }
     JsonNode status = cluster.awaitHealthy();
     assertThat(nodes)
         .extracting(node -> Cluster.entry(status, node).required("newest_format_level").asInt())
-        .containsOnly(release.equals(OLD) ? 2 : 3);
+        .containsOnly(release.equals(first) ? firstLevel : firstLevel + 1);
   }
 
   private void assertNothingNewIsStored() throws Exception {
@@ -155,14 +197,14 @@ class UpgradeIT {
       Map<Path, String> before = stamps(node.dir);
       node.start();
       await(node + " to be refused", () -> !node.isAlive());
-      assertThat(node.log).content().contains(node.dir + TOO_NEW);
+      assertThat(node.log).content().contains(node.dir + tooNew());
       assertThat(stamps(node.dir)).isEqualTo(before);
     }
     for (NodeProcess node : List.of(cluster.node("log-2"), cluster.node("store-2"))) {
       Path empty = Programs.freshFolder("upgrade-empty");
       node.start(word -> word.replace(node.dir.toString(), empty.toString()));
       await(node + " to be refused", () -> !node.isAlive());
-      assertThat(node.log).content().contains("the cluster" + TOO_NEW);
+      assertThat(node.log).content().contains("the cluster" + tooNew());
     }
     startAll(nodes, next);
   }
@@ -171,10 +213,14 @@ class UpgradeIT {
     assertThat(backUp(OLD, "refused", 1).resolve("backup.json")).doesNotExist();
     Path backup = backUp(next, "after", 0);
     Path restored = Programs.freshFolder("upgrade-restored");
-    assertThat(run(OLD, 1, "restore", backup, "--dir", restored)).contains(backup + TOO_NEW);
+    assertThat(run(OLD, 1, "restore", backup, "--dir", restored)).contains(backup + tooNew());
     assertThat(restored).isEmptyDirectory();
     run(next, 0, "restore", backup, "--dir", restored);
     assertThat(restored.resolve("store-1/format-level-3")).exists();
+  }
+
+  private String tooNew() {
+    return " is at format level " + (firstLevel + 1) + ", and this release knows only";
   }
 
   private Path backUp(Path release, String name, int exit) throws Exception {
