@@ -17,6 +17,7 @@ import org.nearwatch.core.io.LinkHandler;
 import org.nearwatch.core.io.Redial;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.wire.Format;
+import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
@@ -46,7 +47,8 @@ final class DigestExchange implements LinkHandler {
   }
 
   void onPlan(Plan plan) {
-    List<NodeSpec> stores = plan.nodes(Role.STORE);
+    // A node of 0.4.0 would refuse the link, and then count as out of reach.
+    List<NodeSpec> stores = plan.level() > FormatLevel.FIRST ? plan.nodes(Role.STORE) : List.of();
     for (NodeSpec gone : List.copyOf(others.keySet())) {
       if (!stores.contains(gone)) {
         Objects.requireNonNull(others.remove(gone)).close();
