@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpRequest;
@@ -22,6 +23,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.List;
@@ -76,6 +78,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private boolean answerSent;
   private boolean keepAlive;
   private boolean awaitsContinue;
+  private boolean aborted;
   private boolean retiring;
   private boolean stopping;
   private long droppedBytes;
@@ -287,8 +290,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** Answers, and closes without reading on. */
+  /** Answers, and makes no sense of what follows. */
   private void abort(Exchange current, Problem problem) {
+    aborted = true;
     keepAlive = false;
     requestRead = true;
     current.fail(problem);
@@ -299,7 +303,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (!requestRead || !answerSent) {
       return;
     }
-    if (!keepAlive || !channel.isActive()) {
+    if (aborted && channel.isActive()) {
+      linger();
+      return;
+    } else if (!keepAlive || !channel.isActive()) {
       channel.close();
       return;
     }
@@ -312,6 +319,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
     ((RequestDecoder) decoder.handler()).resume(decoder);
     if (retiring) {
       closeSoonIfIdle();
+    }
+  }
+
+  /** Drops what still comes for a while, since closing on a sender would lose the answer. */
+  private void linger() {
+    if (channel.pipeline().get(RequestDecoder.class) != null) {
+      channel.pipeline().remove(RequestDecoder.class);
+      channel.config().setAutoRead(true);
+      SslHandler tls = channel.pipeline().get(SslHandler.class);
+      (tls == null ? channel.newSucceededFuture() : tls.closeOutbound())
+          .addListener(_ -> ((DuplexChannel) channel).shutdownOutput());
+      expiry = channel.eventLoop().schedule(() -> channel.close(), STALLED_BODY_SECONDS, SECONDS);
     }
   }
 

@@ -36,6 +36,17 @@ class ProtocolTest {
     cluster.close();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "414, GET /",
+    "431, GET / HTTP/1.1|Host: localhost|Long: ",
+    "400, POST /v1/batch HTTP/1.1|Host: localhost|Transfer-Encoding: chunked||no size|"
+  })
+  void aClientThatIsStillSendingGetsItsRefusal(int status, String start) throws IOException {
+    assertThat(client.rawAnswer(start.replace("|", "\r\n") + "x".repeat(16 << 20)))
+        .startsWith("HTTP/1.1 " + status);
+  }
+
   @Test
   void aDeleteWithABodyIsRefusedAndStoresNothing() throws IOException {
     String path = "/v1/subscriptions/" + client.subscribe("sofa", 1);
