@@ -36,9 +36,11 @@ class BenchCommandTest {
     var out = new PrintWriter(text);
     String[] arguments =
         Stream.concat(Stream.of(options.split(" ")), Stream.of(more)).toArray(String[]::new);
-    return new Outcome(
-        new CommandLine(new BenchCommand()).setOut(out).setErr(out).execute(arguments),
-        text.toString());
+    var command = new BenchCommand();
+    var line = new CommandLine(command);
+    // These tests judge answers, whatever the machine's speed.
+    command.run.maxWait = Integer.MAX_VALUE;
+    return new Outcome(line.setOut(out).setErr(out).execute(arguments), text.toString());
   }
 
   static JsonNode figures(Path directory) throws IOException {

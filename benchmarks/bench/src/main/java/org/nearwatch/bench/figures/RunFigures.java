@@ -108,6 +108,10 @@ public record RunFigures(
     }
     int fromMillis = runMillis + 1000 * from;
     int toMillis = runMillis + 1000 * to;
+    int longest = verdict.freshness().of(Kind.ALL).summary(from, to).max();
+    if (!first.run().faults && longest > 1000L * first.run().maxWait) {
+      verdict.violations().add(Promise.FRESH, "a change took %,d ms to show".formatted(longest));
+    }
     var tidewell = new Tidewell(first.workload());
     return new RunFigures(
         first.workload(),

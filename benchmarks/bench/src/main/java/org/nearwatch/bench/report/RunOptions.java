@@ -89,9 +89,15 @@ public final class RunOptions {
   @Option(
       names = "--faults",
       description =
-          "You will cause faults: leave a silent gateway quickly, and let refusals and closed"
-              + " streams pass the gate.")
+          "You will cause faults: leave a silent gateway quickly, and let refusals, closed"
+              + " streams and long waits pass the gate.")
   public boolean faults = false;
+
+  @Option(
+      names = "--max-wait",
+      description =
+          "The longest wait for a change that passes the gate, in seconds (${DEFAULT-VALUE}).")
+  public int maxWait = 2;
 
   /** Throws an {@link IllegalArgumentException} that names the first option out of its range. */
   public void validate() {

@@ -31,6 +31,8 @@ public final class Violations {
     ENDS,
     /** Every write is acknowledged, and every change shown, in the end. */
     COMPLETES,
+    /** With no fault, every change is shown in the promised time. */
+    FRESH,
     /** A post whose time is up leaves. */
     EXPIRES,
     /** A healthy cluster refuses nothing and closes no stream. */

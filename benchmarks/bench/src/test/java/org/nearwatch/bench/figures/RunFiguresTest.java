@@ -142,6 +142,14 @@ class RunFiguresTest {
   }
 
   @Test
+  void aWaitOfOverTwoSecondsFailsTheGate() {
+    assertThat(figuresOf(List.of(result(4, 3100, 2, 3, 4)), List.of(), List.of()).violations())
+        .doesNotContainKey(Promise.FRESH);
+    assertThat(figuresOf(List.of(result(4, 3101, 2, 3, 4)), List.of(), List.of()).violations())
+        .containsKey(Promise.FRESH);
+  }
+
+  @Test
   void postsAtOnePlaceMustRankByPosition() {
     assertThat(figuresOf(List.of(result(4, 1700, 2, 4, 3)), List.of(), List.of()).violations())
         .containsKey(Promise.EXACT);
