@@ -1,5 +1,7 @@
 package org.nearwatch.raft;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -73,6 +75,7 @@ final class RaftConsensus implements Consensus {
   private final Members members;
   private final DiskProbe probe;
   private final Watchdog watchdog = new Watchdog();
+  private final Overrun overrun = new Overrun();
   private final Whereabouts whereabouts = new Whereabouts();
   private final ExecutorService control =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("raft").factory());
@@ -99,6 +102,8 @@ final class RaftConsensus implements Consensus {
   private long complainedAtMillis;
   private long askedAtMillis;
   private long starts;
+  private int stepsOffLoop;
+  private boolean stopping;
   private boolean refused;
   private boolean borrowing;
   private boolean rehearsing;
@@ -195,6 +200,10 @@ final class RaftConsensus implements Consensus {
           "its disk fails or stalls on writes, so the log cannot count on it and stops unless most"
               + " nodes are sound: free space on that disk or replace it");
     }
+    String overdue = overrun.trouble();
+    if (overdue != null) {
+      status.trouble(Trouble.Harm.AT_RISK, overdue);
+    }
   }
 
   /** Stops Ratis, and waits for that. Any thread but the loop's may call. */
@@ -202,7 +211,9 @@ final class RaftConsensus implements Consensus {
     closed = true;
     var closing = control.submit(this::closeRatis);
     try {
-      closing.get();
+      closing.get(Overrun.Stage.STOP.limitMillis, TimeUnit.MILLISECONDS);
+    } catch (TimeoutException e) {
+      throw new IOException("the Raft server does not stop", e);
     } catch (ExecutionException e) {
       throw new IOException("cannot stop the Raft server", e.getCause());
     } catch (InterruptedException e) {
@@ -221,10 +232,12 @@ final class RaftConsensus implements Consensus {
   }
 
   private void inspect() {
+    stopping = true;
     offLoop(this::closeRatis, _ -> readDisk());
   }
 
   private void readDisk() {
+    stopping = false;
     if (absence == null) {
       absence = new Absence();
       members.forget();
@@ -254,7 +267,16 @@ final class RaftConsensus implements Consensus {
     }
   }
 
+  private Overrun.@Nullable Stage stage() {
+    if (stopping) {
+      return Overrun.Stage.STOP;
+    }
+    boolean waits = stepsOffLoop > 0 || rehearsing || (running == null && atGate == null);
+    return waits ? Overrun.Stage.START : null;
+  }
+
   private void poll() {
+    overrun.note(stage(), probe.isSound() && !closed, loop.nowMillis());
     // A node that cannot write or start still answers, since no other can start without that.
     refused &= atGate == null || loop.nowMillis() - gateSinceMillis < RETRY_MILLIS;
     if (atGate != null && couldStart() && !borrowing && !rehearsing) {
@@ -580,6 +602,7 @@ final class RaftConsensus implements Consensus {
 
   /** A disk that refuses sends the node back to the start. Anything else is a bug, and stops it. */
   private <T> void offLoop(Loop.Work<T> work, Consumer<T> then) {
+    stepsOffLoop++;
     control.execute(
         () -> {
           if (closed) {
@@ -587,16 +610,25 @@ final class RaftConsensus implements Consensus {
           }
           try {
             T result = work.call();
-            loop.execute(() -> then.accept(result));
+            endStep(() -> then.accept(result));
           } catch (IOException e) {
             LOG.error("cannot take part in the log, and will try again: {}", e.toString());
-            loop.execute(this::retryLater);
+            endStep(this::retryLater);
           } catch (RuntimeException | Error e) {
             loop.execute(
                 () -> {
                   throw e;
                 });
           }
+        });
+  }
+
+  private void endStep(Runnable next) {
+    loop.execute(
+        () -> {
+          stepsOffLoop--;
+          overrun.noteStepEnded(loop.nowMillis());
+          next.run();
         });
   }
 

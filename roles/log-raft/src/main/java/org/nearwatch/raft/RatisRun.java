@@ -1,5 +1,6 @@
 package org.nearwatch.raft;
 
+import java.util.concurrent.atomic.AtomicReference;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -69,6 +70,7 @@ final class RatisRun {
   private final RaftServer.Division division;
   private final Elections elections;
   private final Commits commits;
+  private final @Nullable Thread evictor;
   private final ClientId client = ClientId.randomId();
   private volatile @Nullable Names names;
   private long calls;
@@ -113,12 +115,25 @@ final class RatisRun {
     dialBy(whereabouts);
     server.start();
     division = server.getDivision(RatisSettings.GROUP);
+    evictor = takeEvictor(division.getRaftLog());
     Shortcuts.answerAfterSync(division, relay.data());
     relay.data().attach(division.getRaftLog());
     commits.attach(division);
     elections = new Elections(division);
     guard.tell(elections);
     elections.start();
+  }
+
+  /**
+   * Ratis would join this thread while it holds the log's lock, for which the thread may be
+   * waiting. It is null if the log has closed already. See journal/bug-ratis-close-deadlock.md.
+   */
+  @SuppressWarnings("unchecked")
+  private static @Nullable Thread takeEvictor(RaftLog log) {
+    Object eviction = RatisInternals.get(log, "cacheEviction");
+    AtomicReference<@Nullable Thread> thread =
+        (AtomicReference<@Nullable Thread>) RatisInternals.get(eviction, "daemon");
+    return thread.getAndSet(null);
   }
 
   @SuppressWarnings("unchecked")
@@ -444,5 +459,8 @@ final class RatisRun {
   void close() throws IOException {
     elections.stop();
     server.close();
+    if (evictor != null) {
+      evictor.interrupt();
+    }
   }
 }

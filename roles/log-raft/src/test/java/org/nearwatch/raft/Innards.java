@@ -1,5 +1,8 @@
 package org.nearwatch.raft;
 
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.apache.ratis.server.raftlog.RaftLogBase;
+import org.apache.ratis.util.AwaitToRun;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -208,6 +211,37 @@ final class Innards {
             throw new AssertionError(e);
           }
         });
+  }
+
+  /** Closes the Raft log as a failed append does, just as a new segment has woken the evictor. */
+  void closeLogWhileEvictorWaits() throws ReflectiveOperationException {
+    RaftLogBase log = (RaftLogBase) division.getRaftLog();
+    var lock = (ReentrantReadWriteLock) RatisInternals.field(RaftLogBase.class, "lock").get(log);
+    AwaitToRun eviction = (AwaitToRun) follow(log, "cacheEviction");
+    RatisInternals.set(follow(log, "cache"), "maxCachedSegments", -1);
+    List<Thread> evictors =
+        Thread.getAllStackTraces().keySet().stream()
+            .filter(thread -> thread.getName().contains("cacheEviction"))
+            .toList();
+    Runnable close =
+        () -> {
+          try (var _ = log.writeLock()) {
+            while (evictors.stream().noneMatch(lock::hasQueuedThread)) {
+              eviction.signal();
+              LockSupport.parkNanos(1_000_000);
+            }
+            log.close();
+          } catch (IOException e) {
+            throw new AssertionError(e);
+          }
+        };
+    Thread.ofPlatform().daemon().start(close);
+  }
+
+  /** Closes the Raft log, and has the server's stop hang until {@code freed} is done. */
+  void hangNextStop(CompletableFuture<?> freed) throws ReflectiveOperationException, IOException {
+    ((Executor) follow(host, "node consensus control")).execute(freed::join);
+    division.getRaftLog().close();
   }
 
   /** As if another node had said that it has applied so much. Returns what is now committed. */

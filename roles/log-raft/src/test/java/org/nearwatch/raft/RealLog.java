@@ -354,6 +354,11 @@ final class RealLog implements Closeable {
     }
   }
 
+  /** Done once a node has failed. */
+  CompletableFuture<Throwable> whenFailed() {
+    return firstFailure.copy();
+  }
+
   /** Waits for a failure, which would end a node's process, and stops the given node. */
   Throwable awaitFailureOf(int node) {
     firstFailure.orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS).join();

@@ -46,6 +46,37 @@ class StuckRatisTest {
   }
 
   @Test
+  void aNodeResumesWhoseLogClosedJustAsASegmentBegan() throws Exception {
+    try (RealLog log = new RealLog(root)) {
+      log.start(0, 1, 2);
+      int leader = log.awaitReady(0, 1, 2);
+      log.write(100);
+      long starts = log.figure(leader, "raft_starts_total");
+      new Innards(log.host(leader)).closeLogWhileEvictorWaits();
+
+      log.await("a new run", () -> log.figure(leader, "raft_starts_total") > starts);
+      log.awaitReady(0, 1, 2);
+      log.assertNothingLost(0, 0, 1, 2);
+    }
+  }
+
+  @Test
+  void aNodeWhoseServerNeverStopsSaysSoAndThenEnds() throws Exception {
+    try (RealLog log = new RealLog(root)) {
+      log.start(0, 1, 2);
+      int stuck = (log.awaitReady(0, 1, 2) + 1) % 3;
+      log.write(100);
+      new Innards(log.host(stuck)).hangNextStop(log.whenFailed());
+
+      log.awaitTrouble(stuck, "stopping its Raft server");
+      assertThat(log.awaitFailureOf(stuck)).hasMessageContaining("stopping its Raft server");
+      log.start(stuck);
+      log.awaitReady(0, 1, 2);
+      log.assertNothingLost(0, 0, 1, 2);
+    }
+  }
+
+  @Test
   void aMemberThatTheLeaderHasNoSenderForCatchesUp() throws Exception {
     try (RealLog log = new RealLog(root)) {
       log.start(0, 1, 2);
