@@ -2,12 +2,10 @@ package org.nearwatch.storage;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -37,6 +35,12 @@ final class Asker {
   private static final long PASS_OVER_MILLIS = 2000;
 
   private static final long REVIEW_MILLIS = 50;
+
+  /**
+   * A node that may owe so much of bodies is asked for no more. An ask that was given up counts
+   * until it is answered, so a node that is slow is not given the same work again and again.
+   */
+  private static final int MOST_OWED_BYTES = 4 << 20;
 
   private final Env env;
   private final Loop loop;
@@ -89,8 +93,12 @@ final class Asker {
       WireWriter content,
       Function<WireReader, T> read,
       StoreClient.Reply<T> reply) {
+    ask(shard, leastPosition, new StoreQuery.Plain<>(content, read), reply);
+  }
+
+  <T> void ask(int shard, long leastPosition, StoreQuery<T> query, StoreClient.Reply<T> reply) {
     Objects.checkIndex(shard, shards());
-    Ask<T> ask = new Ask<>(shard, leastPosition, content, read, reply);
+    Ask<T> ask = new Ask<>(shard, leastPosition, query, reply);
     asks.put(ask.number, ask);
     ask.advance();
     if (review == null) {
@@ -126,20 +134,14 @@ final class Asker {
     final List<Line> refusedBy = new ArrayList<>(0);
     final int shard;
     final long leastPosition;
-    final WireWriter content;
-    final Function<WireReader, T> read;
+    final StoreQuery<T> query;
     final StoreClient.Reply<T> reply;
+    boolean wasSent;
 
-    Ask(
-        int shard,
-        long leastPosition,
-        WireWriter content,
-        Function<WireReader, T> read,
-        StoreClient.Reply<T> reply) {
+    Ask(int shard, long leastPosition, StoreQuery<T> query, StoreClient.Reply<T> reply) {
       this.shard = shard;
       this.leastPosition = leastPosition;
-      this.content = content;
-      this.read = read;
+      this.query = query;
       this.reply = reply;
     }
 
@@ -149,11 +151,11 @@ final class Asker {
       Line best = null;
       for (int i = 0; i < holders.size(); i++) {
         Line line = holders.get(Math.floorMod(Terms.mix(number) / 2 + i, holders.size()));
-        boolean owes = line.owed.contains(number);
+        boolean owes = line.owed.containsKey(number);
         if (owes && !line.isSilent()) {
           return;
         } else if (!owes
-            && line.link.isWritable()
+            && line.hasRoomFor(query)
             && !refusedBy.contains(line)
             && (best == null || line.goesBefore(best, shard))) {
           best = line;
@@ -164,9 +166,9 @@ final class Asker {
       }
     }
 
-    void take(WireReader in) {
+    void take(WireReader in, int version) {
       long position = in.varlong();
-      T answer = read.apply(in);
+      T answer = query.readAnswer(in, version);
       if (position < leastPosition) {
         throw new MalformedException("an answer is from before the position that was asked for");
       }
@@ -180,9 +182,10 @@ final class Asker {
     final Redial link;
     private final Probe probe;
 
-    /** The asks that the node has not answered, though another may have. */
-    final Set<Long> owed = new HashSet<>();
+    /** The asks that the node has not answered, though another may have, and their bytes. */
+    final Map<Long, Integer> owed = new HashMap<>();
 
+    private long owedBytes;
     private final Map<Integer, Long> passedOverUntilMillis = new HashMap<>();
     private long heardAtMillis;
 
@@ -201,7 +204,7 @@ final class Asker {
     void review() {
       if (isSilent() && probe.findsDead(REVIEW_MILLIS, 0)) {
         probe.reset();
-        owed.clear();
+        forgetOwed();
         link.redial();
       }
     }
@@ -209,6 +212,32 @@ final class Asker {
     void close() {
       probe.reset();
       link.close();
+    }
+
+    private void forgetOwed() {
+      owed.clear();
+      owedBytes = 0;
+    }
+
+    boolean hasRoomFor(StoreQuery<?> query) {
+      return link.isWritable()
+          && (owedBytes < MOST_OWED_BYTES || query.answerBytes(link.version()) == 0);
+    }
+
+    /**
+     * Those that have waited for room go on, oldest first. Their wait in a moving queue is free.
+     */
+    private void free(int bytes) {
+      boolean wasFull = owedBytes >= MOST_OWED_BYTES;
+      owedBytes -= bytes;
+      if (wasFull && bytes > 0) {
+        for (Ask<?> ask : asks.values()) {
+          if (!ask.wasSent && shards.get(ask.shard).contains(this)) {
+            ask.deadlineMillis = loop.nowMillis() + patienceMillis;
+          }
+          ask.advance();
+        }
+      }
     }
 
     boolean isSilent() {
@@ -229,10 +258,14 @@ final class Asker {
 
     void send(Ask<?> ask) {
       heardAtMillis = owed.isEmpty() ? loop.nowMillis() : heardAtMillis;
-      owed.add(ask.number);
-      WireWriter message = new WireWriter(ask.content.size() + 32);
+      int bytes = ask.query.answerBytes(link.version());
+      owed.put(ask.number, bytes);
+      owedBytes += bytes;
+      ask.wasSent = true;
+      WireWriter content = ask.query.toAsk(link.version());
+      WireWriter message = new WireWriter(content.size() + 32);
       message.varint(ask.number).varint(ask.shard).varint(ask.leastPosition);
-      link.send(message.raw(ask.content.array(), 0, ask.content.size()));
+      link.send(message.raw(content.array(), 0, content.size()));
     }
 
     @Override
@@ -245,16 +278,20 @@ final class Asker {
         return;
       }
       Word word = in.oneOf(Word.values());
-      boolean isOwed = word == Word.WORKING ? owed.contains(number) : owed.remove(number);
-      Ask<?> ask = isOwed ? asks.get(number) : null;
+      Integer bytes = word == Word.WORKING ? owed.get(number) : owed.remove(number);
+      Ask<?> ask = bytes != null ? asks.get(number) : null;
       if (ask != null && word == Word.WORKING) {
         ask.deadlineMillis = loop.nowMillis() + patienceMillis;
       } else if (ask != null && word == Word.ANSWER) {
-        ask.take(in);
+        ask.take(in, from.version());
       } else if (ask != null) {
         passedOverUntilMillis.put(ask.shard, loop.nowMillis() + PASS_OVER_MILLIS);
         ask.refusedBy.add(this);
         ask.advance();
+      }
+      // Only now, or an ask that the answer has led to would pass those that wait.
+      if (bytes != null && word != Word.WORKING) {
+        free(bytes);
       }
     }
 
@@ -266,7 +303,7 @@ final class Asker {
     @Override
     public void onClosed(Link closed) {
       probe.reset();
-      owed.clear();
+      forgetOwed();
       asks.values().forEach(Ask::advance);
     }
   }

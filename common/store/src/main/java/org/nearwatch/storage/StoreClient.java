@@ -8,12 +8,14 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Extent;
 import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.record.Records;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
@@ -25,7 +27,7 @@ import org.nearwatch.storage.StoreProtocol.Pace;
  * least that far. A copy that is slow, silent or dead is passed over. Confined to its loop.
  *
  * <p>The caller bounds how many calls it has open. Each ends within the client's patience, unless a
- * node says that it is still searching.
+ * node says that it is still searching, or bodies are still coming.
  */
 public final class StoreClient {
   /** Hears one of the two, once, and never from inside the call. */
@@ -173,23 +175,42 @@ public final class StoreClient {
   }
 
   /**
-   * The records at some positions of a shard. A removed one is kept for at least a minute. One that
-   * the answer lacks had been removed by the answer's position, or was never in this shard.
+   * The records at some positions of a shard, {@link Records#asShown as they are shown}. A removed
+   * one is kept for at least a minute. One that the answer lacks had been removed by the answer's
+   * position, or was never in this shard.
    */
   public void bodies(
       int shard, long[] positions, long leastPosition, Reply<SortedMap<Long, byte[]>> reply) {
+    shortBodies(shard, positions, Integer.MAX_VALUE, leastPosition, reply);
+  }
+
+  /** The same, but an empty record stands for each that has more than {@code longestBytes}. */
+  public void shortBodies(
+      int shard,
+      long[] positions,
+      int longestBytes,
+      long leastPosition,
+      Reply<SortedMap<Long, byte[]>> reply) {
     SortedMap<Long, byte[]> bodies = new TreeMap<>();
     long least = Math.max(leastPosition, Arrays.stream(positions).max().orElse(0));
     Parts<SortedMap<Long, byte[]>> parts = new Parts<>(() -> bodies, least, reply);
-    for (int from = 0; from < positions.length; from += StoreProtocol.MAX_ITEMS) {
-      int to = Math.min(positions.length, from + StoreProtocol.MAX_ITEMS);
-      WireWriter ask = new WireWriter().u8(Call.BODIES.ordinal());
-      parts.ask(
-          shard,
-          ask.longs(Arrays.copyOfRange(positions, from, to), to - from),
-          in -> in.list(Stored::read),
-          found -> found.forEach(each -> bodies.put(each.position(), each.record())));
-    }
+    Arrays.stream(positions)
+        .boxed()
+        .gather(Gatherers.windowFixed(StoreProtocol.MAX_ITEMS))
+        .forEach(some -> order(shard, new BodyOrder(some, longestBytes), parts, bodies));
+  }
+
+  private static void order(
+      int shard, BodyOrder order, Parts<?> parts, SortedMap<Long, byte[]> bodies) {
+    parts.ask(
+        shard,
+        order,
+        delivery -> {
+          delivery.found().forEach(each -> bodies.put(each.position(), each.record()));
+          if (!delivery.rest().isEmpty()) {
+            order(shard, new BodyOrder(delivery.rest(), order.longestBytes()), parts, bodies);
+          }
+        });
   }
 
   /**
@@ -249,18 +270,23 @@ public final class StoreClient {
     }
 
     <P> void ask(int shard, WireWriter content, Function<WireReader, P> read, Consumer<P> take) {
+      ask(shard, new StoreQuery.Plain<>(content, read), take);
+    }
+
+    <P> void ask(int shard, StoreQuery<P> query, Consumer<P> take) {
       open++;
       asker.ask(
           shard,
           leastPosition,
-          content,
-          read,
+          query,
           new Reply<P>() {
             @Override
             public void onAnswer(P part, long at) {
-              take.accept(part);
-              position = Math.min(position, at);
-              endPart();
+              if (!failed) {
+                take.accept(part);
+                position = Math.min(position, at);
+                endPart();
+              }
             }
 
             @Override

@@ -13,7 +13,7 @@ import org.nearwatch.core.wire.WireWriter;
  * </pre>
  */
 public final class StoreProtocol {
-  public static final Format SERVICE = new Format("nearwatch-store", 1);
+  public static final Format SERVICE = new Format("nearwatch-store", 1).raisedAt(2);
 
   /** The most questions or positions in one ask. The longest records must fit in a message. */
   public static final int MAX_ITEMS = 32;
@@ -53,7 +53,7 @@ public final class StoreProtocol {
      * of {@link StoredMatch}.
      */
     NEAREST,
-    /** A list of positions; a list of {@link Stored}. */
+    /** A list of positions; a list of {@link Stored}, as they are shown. */
     BODIES,
     /**
      * Whether of one owner, that owner, the positions after and through which, a limit; a {@link
@@ -61,7 +61,9 @@ public final class StoreProtocol {
      */
     LIST,
     /** An {@code Extent} and a {@link Pins.Cursor}; {@link Pins}. */
-    PINS
+    PINS,
+    /** Since version 2: a {@link BodyOrder}, which describes its answer. */
+    SOME_BODIES
   }
 
   private StoreProtocol() {}

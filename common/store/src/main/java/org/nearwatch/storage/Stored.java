@@ -5,7 +5,7 @@ import org.nearwatch.core.record.Records;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
-/** A record as the feed had it, with all its words. */
+/** A record and its position. Unless it was asked for as a body, it has all its words. */
 public record Stored(long position, byte[] record) {
   /** Of their records. */
   public static long bytes(List<Stored> all) {

@@ -1,8 +1,5 @@
 package org.nearwatch.raft;
 
-import java.util.concurrent.locks.ReentrantReadWriteLock;
-import org.apache.ratis.server.raftlog.RaftLogBase;
-import org.apache.ratis.util.AwaitToRun;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -13,15 +10,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.protocol.RaftServerProtocol;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.thirdparty.com.google.common.util.concurrent.Uninterruptibles;
 import org.apache.ratis.thirdparty.io.grpc.ConnectivityState;
+import org.apache.ratis.util.AwaitToRun;
 import org.apache.ratis.util.Timestamp;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.log.LogPoint;

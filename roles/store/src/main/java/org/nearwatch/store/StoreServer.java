@@ -18,9 +18,11 @@ import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.LinkHandler;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Extent;
+import org.nearwatch.core.record.Records;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.storage.BodyOrder;
 import org.nearwatch.storage.Listing;
 import org.nearwatch.storage.Lookup;
 import org.nearwatch.storage.Pins;
@@ -62,7 +64,10 @@ final class StoreServer implements LinkHandler {
     void write(Contents contents, WireWriter out) throws IOException;
   }
 
-  private record Bodies(Answer answer) implements Task {}
+  /** An answer that reads no more once it has filled its room. */
+  private non-sealed interface Bodies extends Task {
+    void write(Contents contents, int roomBytes, WireWriter out) throws IOException;
+  }
 
   private record Nearest(Questions questions) implements Task {}
 
@@ -162,7 +167,8 @@ final class StoreServer implements LinkHandler {
     } else if (copy.position() >= ask.leastPosition()) {
       switch (ask.task()) {
         case Answer answer -> answer(ask, copy, copy.position(), answer);
-        case Bodies(Answer answer) -> answer(ask, copy, copy.position(), answer);
+        case Bodies bodies ->
+            answer(ask, copy, copy.position(), (from, out) -> bodies.write(from, ask.room(), out));
         case Nearest(Questions questions) ->
             (questions.pace == Pace.AT_ANY_COST ? lengthy : brief).add(ask);
         case Page _ -> pages.add(ask);
@@ -304,7 +310,8 @@ final class StoreServer implements LinkHandler {
     return switch (in.oneOf(Call.values())) {
       case LOOK_UP -> lookUp(Lookup.read(in));
       case NEAREST -> nearest(in.list(Question::read), in.oneOf(Pace.values()));
-      case BODIES -> new Bodies(bodies(in.longs()));
+      case BODIES -> allBodies(in.longs());
+      case SOME_BODIES -> someBodies(BodyOrder.read(in));
       case LIST -> list(in);
       case PINS -> pins(Extent.read(in), Pins.Cursor.read(in));
     };
@@ -324,14 +331,19 @@ final class StoreServer implements LinkHandler {
     return new Page((contents, out) -> contents.pins(extent, after, PAGE_BYTES).write(out));
   }
 
-  private static Answer bodies(long[] positions) {
+  private static Bodies someBodies(BodyOrder order) {
+    return (contents, roomBytes, out) -> order.answer(contents::body, roomBytes, out);
+  }
+
+  /** An answer that is cut short here is beyond its room, and so is refused. */
+  private static Bodies allBodies(long[] positions) {
     requireFew(positions.length);
-    return (contents, out) -> {
+    return (contents, roomBytes, out) -> {
       List<Stored> found = new ArrayList<>();
-      for (long position : positions) {
-        byte[] record = contents.body(position);
+      for (int i = 0; i < positions.length && Stored.bytes(found) <= roomBytes; i++) {
+        byte[] record = contents.body(positions[i]);
         if (record != null) {
-          found.add(new Stored(position, record));
+          found.add(new Stored(positions[i], Records.asShown(record)));
         }
       }
       out.list(found, Stored::write);

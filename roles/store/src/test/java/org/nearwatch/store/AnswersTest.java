@@ -22,7 +22,6 @@ import org.nearwatch.storage.Question;
 import org.nearwatch.storage.Sharding;
 import org.nearwatch.storage.Stored;
 import org.nearwatch.storage.StoredMatch;
-import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimDisk;
 
 class AnswersTest {
@@ -116,13 +115,10 @@ class AnswersTest {
     long[] positions = LongStream.rangeClosed(position - 40, position).toArray();
     Rig.Heard<SortedMap<Long, byte[]>> bodies =
         rig.call(reply -> rig.client.bodies(shard, positions, 0, reply));
-    assertThat(bodies.answer.get(position)).isEqualTo(post.record());
+    assertThat(bodies.answer.get(position)).isEqualTo(Records.asShown(post.record()));
   }
 
   @Test
-  @KnownBug(
-      value = "on a full link, the store reads all of an ask's bodies before it refuses the ask",
-      failsWith = "[bytes read for the refused ask]")
   void bodiesThatAFullLinkHasNoRoomForAreNotRead() {
     Rig rig = Rig.trimmed("a");
     int postBytes = 20_000;
@@ -143,7 +139,7 @@ class AnswersTest {
 
     assertThat(bytesRead(rig, ask, "asks_answered_total"))
         .as("bytes read for the ask that fills the link")
-        .isGreaterThan((long) positions.length * postBytes);
+        .isGreaterThan(6L * postBytes);
     assertThat(bytesRead(rig, ask, "asks_refused_total"))
         .as("bytes read for the refused ask")
         .isLessThan(3L * postBytes);

@@ -1,5 +1,6 @@
 package org.nearwatch.core.io;
 
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.wire.Format;
@@ -42,6 +43,11 @@ public final class Redial {
 
   public boolean isWritable() {
     return link != null && link.isWritable();
+  }
+
+  /** See {@link Link#version}. A link must be open. */
+  public int version() {
+    return Objects.requireNonNull(link).version();
   }
 
   /** Sends on the current link. The message is dropped if none is open. */

@@ -126,6 +126,17 @@ public final class Records {
         Arrays.copyOfRange(data, wordsTo(data, at), at + length));
   }
 
+  /** A record without words that are known to play no part in showing it. It may be the same. */
+  public static byte[] asShown(byte[] record) {
+    if (kind(record, 0) != POST) {
+      return record;
+    } else if (bodyUsesWords(record, 0, record.length)) {
+      return isLong(record, 0) ? shortened(record, 0, record.length) : record;
+    }
+    byte[] rest = Arrays.copyOfRange(record, wordsTo(record, 0), record.length);
+    return worded(record[0], latE7(record, 0), lonE7(record, 0), new byte[0], rest);
+  }
+
   public static byte[] subscribe(int latE7, int lonE7, int k, byte[] keywords, byte[] body) {
     WireWriter out = new WireWriter(SUBSCRIBE_WORDS + keywords.length + body.length);
     out.u8(SUBSCRIBE).i32(latE7).i32(lonE7).i32(0).u16(0).i32(0).u8(k);

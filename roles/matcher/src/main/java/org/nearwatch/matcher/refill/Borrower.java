@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Loop;
-import org.nearwatch.core.record.Records;
 import org.nearwatch.delivery.Bodies;
 import org.nearwatch.engine.RankedMatch;
 import org.nearwatch.matcher.disk.BodyStore;
@@ -195,16 +194,11 @@ public final class Borrower implements Bodies {
         });
   }
 
-  private void give(long post, byte @Nullable [] whole) {
-    byte[] record = whole == null ? null : asKept(whole);
+  private void give(long post, byte @Nullable [] record) {
     if (record != null) {
       stored.cache(post, record, 0, record.length);
     }
     Objects.requireNonNull(awaited.remove(post)).forEach(waiter -> waiter.accept(record));
-  }
-
-  static byte[] asKept(byte[] post) {
-    return Records.isLong(post, 0) ? Records.shortened(post, 0, post.length) : post;
   }
 
   public void report(NodeStatus.Builder status) {

@@ -17,6 +17,10 @@ public final class LongPosts {
   /** A title, an id and a few attributes. A list has about twenty posts. */
   private static final int MOST_KEPT_BYTES = 320;
 
+  /** No post that is short has more once its unused words are gone. */
+  static final int MOST_SHOWN_BYTES =
+      Records.post(0, 0, new byte[0], new byte[MOST_KEPT_BYTES]).length;
+
   private final int ringBytes;
 
   /** Where each post's length stands, counted over all turns of the ring. Oldest first. */

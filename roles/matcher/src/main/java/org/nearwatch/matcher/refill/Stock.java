@@ -38,7 +38,7 @@ public final class Stock {
   /** With so many waiting, the rest is left to a survey, and that waits too. */
   private static final int MOST_QUEUED = 1 << 16;
 
-  /** Only the answer shows that a post is too long to keep, so such reads must stay few. */
+  /** The store must read a post to see that it is too long to keep, so those must stay few. */
   private static final long LONG_POST_REST_MILLIS = 100;
 
   /** The posts from fills that one copy's results may have. */
@@ -173,7 +173,7 @@ public final class Stock {
   private final class Supply implements StoreClient.Reply<SortedMap<Long, byte[]>> {
     final LongArrayFIFOQueue queue = new LongArrayFIFOQueue();
 
-    /** It then queues nothing, and repeats its last call until that is answered. */
+    /** It then queues nothing, and asks for one post again until that is answered. */
     boolean isDown;
 
     /** Its last answer was mostly of {@link LongPosts}, so it queues nothing while it rests. */
@@ -181,6 +181,7 @@ public final class Stock {
 
     private final int shard;
     private final LongSet asked = new LongLinkedOpenHashSet();
+    private boolean isAsking;
     private long askedAtMillis;
     private long restUntilMillis = Long.MIN_VALUE;
 
@@ -190,8 +191,8 @@ public final class Stock {
 
     void ask() {
       isFutile = isFutile && loop.nowMillis() < restUntilMillis;
-      if (queue.isEmpty()
-          || !asked.isEmpty()
+      if ((queue.isEmpty() && asked.isEmpty())
+          || isAsking
           || loop.nowMillis() < restUntilMillis
           || !mayAsk.getAsBoolean()) {
         return;
@@ -209,15 +210,17 @@ public final class Stock {
     private void send() {
       if (!asked.isEmpty()) {
         askedAtMillis = loop.nowMillis();
-        store.bodies(shard, asked.toLongArray(), 0, this);
+        isAsking = true;
+        store.shortBodies(shard, asked.toLongArray(), LongPosts.MOST_SHOWN_BYTES, 0, this);
       }
     }
 
     @Override
     public void onAnswer(SortedMap<Long, byte[]> answer, long position) {
+      isAsking = false;
       asked.clear();
       int all = answer.size();
-      answer.values().removeIf(post -> LongPosts.isLong(post, 0, post.length));
+      answer.values().removeIf(post -> post.length == 0 || LongPosts.isLong(post, 0, post.length));
       restUntilMillis =
           2 * loop.nowMillis() - askedAtMillis + LONG_POST_REST_MILLIS * (all - answer.size());
       isFutile = 2 * answer.size() < all;
@@ -226,7 +229,7 @@ public final class Stock {
         queue.clear();
       }
       stocked += answer.size();
-      answer.forEach((post, whole) -> bodies.stock(post, Borrower.asKept(whole)));
+      answer.forEach(bodies::stock);
       if (isDown) {
         isDown = false;
         shelves.values().forEach(shelf -> shelf.surveyedAt = -1);
@@ -238,7 +241,11 @@ public final class Stock {
       isDown = true;
       queued -= queue.size();
       queue.clear();
-      send();
+      long first = asked.iterator().nextLong();
+      asked.clear();
+      asked.add(first);
+      isAsking = false;
+      restUntilMillis = 2 * loop.nowMillis() - askedAtMillis;
     }
   }
 }
