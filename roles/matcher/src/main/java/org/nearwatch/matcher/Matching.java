@@ -132,7 +132,7 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     bodies.limitFilesTo(room.heap().fileBytes());
     routes = new RouteClient(env, cluster, this);
     store = new StoreClient(env, STORE_PATIENCE_MILLIS);
-    mender = new BodyMender(env, logs, store, self, storage, copies, this::isHeld);
+    mender = new BodyMender(env, logs, store, self, storage, copies, this::holdsMending);
     longPosts = new LongPosts(room.heap().recentPostBytes());
     borrower = new Borrower(loop, store, mender, bodies, longPosts);
     refills = new RefillWiring(env, logs, store, routes, bodies, this::mayStock);
@@ -170,6 +170,11 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     if (!refills.hasBegun() && plan.hasStore()) {
       refills.begin(running());
     }
+  }
+
+  /** What cannot be written would be missed and mended again and again, and then fill the disk. */
+  private boolean holdsMending() {
+    return isHeld() || bodies.isFailing();
   }
 
   private boolean mayStock() {

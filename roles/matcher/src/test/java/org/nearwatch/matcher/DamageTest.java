@@ -41,6 +41,23 @@ class DamageTest {
   }
 
   @Test
+  void aSpellOfFailedReadsPilesUpNoCopiesOfTheBodies() {
+    restartAtRest();
+    long bodies = cluster.figure("m1", "bodies");
+    disk("m1").failReads("bodies");
+
+    for (int round = 0; round < 5; round++) {
+      assertThat(cluster.readAll("m1").values()).allMatch(ReadOutcome.Found.class::isInstance);
+      cluster.world.runFor(5000);
+    }
+
+    assertThat(cluster.figure("m1", "bodies_mended_total")).isLessThanOrEqualTo(bodies);
+    disk("m1").failReads(null);
+    cluster.assertExact();
+    cluster.await("m1 to be whole", () -> cluster.figure("m1", "bodies_missing") == 0);
+  }
+
+  @Test
   void aCheckpointThatCannotBeReadHoldsTheFeedUntilItCan() {
     HOLDERS.forEach(name -> cluster.node(name).kill());
     cluster.cutFromLog("m1");

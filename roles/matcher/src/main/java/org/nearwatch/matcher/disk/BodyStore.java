@@ -527,7 +527,7 @@ public final class BodyStore {
   }
 
   /** Whether the last try to write new bodies failed. */
-  boolean isFailing() {
+  public boolean isFailing() {
     return failing;
   }
 
