@@ -56,6 +56,15 @@ a leader below level 2. That left two gaps at a `finalize`, both found by reason
 About 25 bytes of an entry for each run of writes under one fence, and one lookup. A full table is about 0.7 MB of each
 checkpoint. These are counted from the layout.
 
+`nearwatch post`, which fences every request, loaded 2 million posts of `generate --seed 4417` into a default `up`, on 32
+virtual cores of an AMD EPYC. The commits before and after took turns. Each post got a position of its own, and no
+results were checked. The host was busy during the first three runs, so only the last pair says much.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Before | 73.8 s | 52.2 s | 46.2 s |
+| After | 64.4 s | 46.1 s | 47.3 s |
+
 ## Tests
 
 `FencesTest` and `SourcesApiTest`. The cases for checkpoints, leaps, forgetting and the two gaps each failed with their
