@@ -76,6 +76,19 @@ final class HistoryDisk implements Disk {
     }
   }
 
+  /** Blocks. Adds files, in this order, to those kept of the history that had a position. */
+  synchronized void keepAlso(long position, List<String> names) throws IOException {
+    keepIfDue();
+    Long left = kept().floor(position);
+    if (left != null) {
+      for (String name : names) {
+        disk.delete(prefix(left) + name);
+        disk.link(name, prefix(left) + name);
+      }
+      disk.syncNames();
+    }
+  }
+
   /** Blocks. Keeps the present files too, and puts those of an earlier history in their place. */
   void goBackTo(long earlier) throws IOException {
     keep(history);

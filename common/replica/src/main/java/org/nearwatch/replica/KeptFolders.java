@@ -128,6 +128,11 @@ public final class KeptFolders {
     disk.leapt(0, to);
   }
 
+  /** Blocks. Keeps files that were written after a leap, of a position that it has passed over. */
+  public void keepAlso(long position, List<String> names) throws IOException {
+    disk.keepAlso(position, names);
+  }
+
   /** A node that began under a lost leap has kept nothing, and so goes back to an empty folder. */
   private Optional<Long> better(Losses losses) {
     long latest =

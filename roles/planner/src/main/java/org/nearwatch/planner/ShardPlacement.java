@@ -79,6 +79,14 @@ final class ShardPlacement {
 
   private void repair(Shard shard) {
     List<String> keepers = keepers(shard);
+    if (keepers.isEmpty() && copies.liveHolders(shard).isEmpty()) {
+      // A forced recovery may have lost the record that made its node a holder.
+      stores().stream()
+          .filter(
+              each -> shard.holder(each) == null && copies.isSafe(shard, new Shard.Holder(each, 0)))
+          .findFirst()
+          .ifPresent(each -> add(shard, each, "it has the only live copy"));
+    }
     if (!copies.areEnough(keepers) && !copies.liveHolders(shard).isEmpty()) {
       boolean onlyToPart = keepers.size() >= copies.wanted();
       Optional<String> to =

@@ -13,6 +13,7 @@ import org.nearwatch.replica.Frames;
 import org.nearwatch.replica.MarkFile;
 import org.nearwatch.replica.Space;
 import org.nearwatch.store.index.Image;
+import org.nearwatch.store.index.Wreck;
 
 /**
  * A durable state of one shard: the result of the feed up to a position.
@@ -31,6 +32,27 @@ record ShardCheckpoint(
 
   static ShardCheckpoint atStart(int shard) {
     return new ShardCheckpoint(shard, 0, 0, Image.EMPTY);
+  }
+
+  ShardCheckpoint with(Image other) {
+    return new ShardCheckpoint(shard, position, checksum, trail, ancestry, other);
+  }
+
+  Wreck wreck(Disk disk) {
+    return new Wreck(disk, image, position, /* corrects= */ false);
+  }
+
+  /** Whether a copy is in this state, if it has come to a position with this checksum and trail. */
+  boolean isAt(Seen reached, int feedChecksum) {
+    return seen().equals(reached) && checksum == feedChecksum;
+  }
+
+  /** Whether the feed may lead from it to another. Only following the feed proves that it does. */
+  boolean mayLeadTo(ShardCheckpoint later, Losses losses) {
+    return later.isAt(seen(), checksum)
+        || (later.position > position
+            && !seen().exceeds(later.seen(), losses)
+            && !later.seen().exceeds(seen(), losses));
   }
 
   History history() {
@@ -66,21 +88,34 @@ record ShardCheckpoint(
         shard, in.varlong(), in.i32(), LeapTrail.read(in), Ancestry.read(in), Image.read(in));
   }
 
-  /** Replaces the file, after making the names of its segments durable. It blocks. */
+  /**
+   * Replaces the file, after making the names of its segments durable. It blocks. The file has its
+   * frame twice, since the segments are of no use without it, and no other node has the same.
+   */
   void save(Disk disk, String name) throws IOException {
     disk.syncNames();
     WireWriter frame = MarkFile.frame(FORMAT, write(new WireWriter()));
-    Space.write(disk, name, new byte[0], frame.array(), frame.size(), Space.Margin.NONE);
+    Space.write(disk, name, frame.toBytes(), frame.array(), frame.size(), Space.Margin.NONE);
   }
 
   /** It blocks. */
   static ShardCheckpoint load(int shard, Disk disk, String name) throws IOException {
     try (DiskFile file = disk.open(name)) {
-      WireReader in = Frames.read(file, 0);
+      WireReader in = eitherFrame(file);
       FORMAT.expect(in);
       return read(shard, in);
     } catch (MalformedException e) {
       throw new IOException(name + " is damaged: " + e.getMessage(), e);
+    }
+  }
+
+  private static WireReader eitherFrame(DiskFile file) throws IOException {
+    try {
+      WireReader first = Frames.read(file, 0);
+      // A sector of zeros reads as an empty frame.
+      return first.hasMore() ? first : Frames.read(file, file.size() / 2);
+    } catch (IOException | MalformedException _) {
+      return Frames.read(file, file.size() / 2);
     }
   }
 }

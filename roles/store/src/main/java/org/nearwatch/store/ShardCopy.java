@@ -1,9 +1,15 @@
 package org.nearwatch.store;
 
 import java.io.IOException;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.ShardState;
@@ -27,7 +33,8 @@ import org.slf4j.LoggerFactory;
  *   any --the log has another feed--> parted --a leap--> open
  * </pre>
  *
- * <p>A damaged copy goes on, since no read of it can be wrong, until a fetched one takes its place.
+ * <p>A damaged copy goes on, since no read of it can be wrong, until a fetched or mended one takes
+ * its place.
  *
  * <p>It crosses a leap by itself, with all that it has seen, and follows the feed on. But it is
  * live again only once the plan has settled on its {@link LeapTrail}. If another is chosen, it is
@@ -42,6 +49,8 @@ final class ShardCopy {
 
   /** A log that has told nothing for so long may be lost, with the feed after a checkpoint. */
   private static final long LOG_SILENCE_MILLIS = 3000;
+
+  private static final long SAVE_POLL_MILLIS = 25;
 
   /** Reads the contents. */
   interface Reading {
@@ -64,6 +73,10 @@ final class ShardCopy {
   private History log = History.UNKNOWN;
   private long logHeardAtMillis = Long.MIN_VALUE / 2;
   private Comparison comparison = new Comparison();
+
+  /** Other copies' states that a mended copy must pass through before it is right. */
+  private final Queue<ShardCheckpoint> unproven =
+      new PriorityQueue<>(Comparator.comparingLong(ShardCheckpoint::position));
 
   /** The gap that it last found itself in. */
   private Losses.@Nullable Gap met;
@@ -171,12 +184,44 @@ final class ShardCopy {
 
   /** What its contents have seen, or else its files. */
   private Seen seen() {
+    ShardCheckpoint durable = open == null ? checkpoint() : null;
+    return durable == null ? new Seen(position, trail) : durable.seen();
+  }
+
+  /** The one on its disk, if that has been read and is of this store. */
+  @Nullable ShardCheckpoint checkpoint() {
     ShardCheckpoint durable = shelf.durable();
-    return open != null
-        ? new Seen(position, trail)
-        : (durable == null || durable.isOfAnotherFounding(plan.losses()))
-            ? Seen.NOTHING
-            : durable.seen();
+    return durable == null || durable.isOfAnotherFounding(plan.losses()) ? null : durable;
+  }
+
+  /** That, if damage is all that is wrong with the copy. */
+  @Nullable ShardCheckpoint mendable() {
+    ShardCheckpoint durable = checkpoint();
+    boolean damaged = open == null ? hasFailed : open.upkeep().isDamaged();
+    return damaged && durable != null && leastPosition <= durable.position() ? durable : null;
+  }
+
+  /**
+   * Begins with mended contents, unless it has no more need of them, and says which.
+   *
+   * @param later the contents lack what was removed before these, and are right from the last on
+   */
+  boolean takeMended(
+      ShardCheckpoint mended,
+      Contents contents,
+      List<SegmentFile> replaced,
+      List<ShardCheckpoint> later) {
+    ShardCheckpoint durable = shelf.durable();
+    if (durable == null
+        || Collections.disjoint(durable.image().files(), replaced)
+        || !losesNothingTo(mended.seen())) {
+      return false;
+    }
+    long furthest =
+        later.stream().mapToLong(ShardCheckpoint::position).reduce(durable.position(), Math::max);
+    begin(mended, contents, Math.max(promisedPosition, furthest));
+    unproven.addAll(later);
+    return true;
   }
 
   private boolean isUnsound(Open contents) {
@@ -275,6 +320,11 @@ final class ShardCopy {
     return shelf.hasCheckpoint() && shelf.durable() == null && promisedPosition == 0;
   }
 
+  private boolean isUnsaved() {
+    ShardCheckpoint durable = shelf.durable();
+    return position > (durable == null ? 0 : durable.position());
+  }
+
   /** Makes a checkpoint soon, if that would be at or past a position. */
   void saveIfAt(long wanted) {
     if (open != null && position >= wanted) {
@@ -298,8 +348,8 @@ final class ShardCopy {
     if (hasFailed && hasUnknownPromise() && end < Long.MAX_VALUE) {
       promisedPosition = end;
     }
-    if (open != null && vouched) {
-      live = position >= (live ? oldEnd : end) && mayAnswer();
+    if (open != null && (vouched || isUnsaved())) {
+      live = vouched && position >= (live ? oldEnd : end) && mayAnswer();
       open.upkeep().run(position, checksum, trail, ancestry);
     }
     loadIfDue();
@@ -331,6 +381,7 @@ final class ShardCopy {
 
   private boolean mayAnswer() {
     return isSettled()
+        && unproven.isEmpty()
         && trail.name() == choice().trail()
         && hold() == null
         && !ancestry.isContradicted();
@@ -366,8 +417,34 @@ final class ShardCopy {
           if (found) {
             part();
           } else {
+            keepAndCross(gap, began);
+          }
+        });
+  }
+
+  /** All that it has seen goes into the kept files first, in case the recovery is taken back. */
+  private void keepAndCross(Losses.Gap gap, int began) {
+    BooleanSupplier isDue = () -> began == generation && gap.equals(met);
+    LongConsumer retryIn =
+        millis -> shop.env.loop().schedule(millis, () -> keepAndCross(gap, began));
+    if (!isDue.getAsBoolean()) {
+      return;
+    } else if (open != null && open.upkeep().maySave(position) && isUnsaved()) {
+      saveIfAt(position);
+      retryIn.accept(SAVE_POLL_MILLIS);
+      return;
+    }
+    shelf.keepIn(
+        shop.folders,
+        () -> {
+          if (isDue.getAsBoolean()) {
             cross(gap);
           }
+        },
+        cause -> {
+          LOG.warn("cannot keep shard {} as it was before the leap: {}", shard, cause.toString());
+          shop.noteWrite(false);
+          retryIn.accept(RELOAD_MILLIS);
         });
   }
 
@@ -395,10 +472,8 @@ final class ShardCopy {
           loading = false;
           if (began == generation) {
             LOG.error("cannot load shard {}: {}", shard, cause.getMessage());
-            lack = "its files are damaged";
             shop.damages += hasFailed ? 0 : 1;
-            hasFailed = true;
-            reloadAtMillis = shop.env.loop().nowMillis() + RELOAD_MILLIS;
+            closeAsDamaged();
           }
         };
     shelf.load(
@@ -431,8 +506,12 @@ final class ShardCopy {
 
   /** Takes these contents in place of any that it has, and follows the feed from them. */
   void begin(ShardCheckpoint from, Contents contents) {
+    begin(from, contents, promisedPosition);
+  }
+
+  private void begin(ShardCheckpoint from, Contents contents, long leastSaved) {
     close();
-    open = new Open(contents, new Upkeep(shop, shelf, from, contents, promisedPosition));
+    open = new Open(contents, new Upkeep(shop, shelf, from, contents, leastSaved));
     position = from.position();
     leastPosition = 0;
     checksum = from.checksum();
@@ -451,6 +530,7 @@ final class ShardCopy {
       open.upkeep().close();
     }
     open = null;
+    unproven.clear();
     parted = false;
     vouched = false;
     live = false;
@@ -537,22 +617,35 @@ final class ShardCopy {
     return true;
   }
 
-  /** Applies a record that belongs to this shard. One that it cannot apply is the copy's end. */
+  /** Applies a record that belongs to this shard. If it cannot, it must be fetched or mended. */
   void apply(Reading change) {
     if (open != null && !read(change)) {
-      close();
-      lack = "its files are damaged";
-      reloadAtMillis = shop.env.loop().nowMillis() + RELOAD_MILLIS;
+      closeAsDamaged();
     }
+  }
+
+  private void closeAsDamaged() {
+    close();
+    lack = "its files are damaged";
+    hasFailed = true;
+    reloadAtMillis = shop.env.loop().nowMillis() + RELOAD_MILLIS;
   }
 
   void endTick(Tick tick) {
     if (open != null) {
       position = tick.endPosition();
       checksum = tick.checksumAfter();
-      comparison.note(
-          new Comparison.Mark(position, checksum, trail.name(), open.contents().digest()),
-          tick.wallMillis());
+      while (!unproven.isEmpty() && unproven.element().position() <= position) {
+        if (!unproven.remove().isAt(seen(), checksum)) {
+          closeAsDamaged();
+          return;
+        }
+      }
+      if (unproven.isEmpty()) {
+        comparison.note(
+            new Comparison.Mark(position, checksum, trail.name(), open.contents().digest()),
+            tick.wallMillis());
+      }
       open.upkeep().run(position, checksum, trail, ancestry);
     }
   }

@@ -102,14 +102,7 @@ final class ShardDownload extends Download {
       return;
     }
     Image image = theirs.image().renamed(copy.shelf::newName);
-    checkpoint =
-        new ShardCheckpoint(
-            copy.shard,
-            theirs.position(),
-            theirs.checksum(),
-            theirs.trail(),
-            theirs.ancestry(),
-            image);
+    checkpoint = theirs.with(image);
     files = image.files();
     if (!shop.hasRoomFor(files.stream().mapToLong(SegmentFile::diskBytes).sum())) {
       onFailure(new IOException("it would not fit"));

@@ -1,6 +1,7 @@
 package org.nearwatch.store;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,8 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.cluster.RosterClient;
 import org.nearwatch.core.cluster.ShardState;
 import org.nearwatch.core.cluster.Signal;
@@ -40,6 +43,9 @@ import org.slf4j.LoggerFactory;
 final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings {
   private static final Logger LOG = LoggerFactory.getLogger(Shards.class);
 
+  /** Between two tries to mend a shard, beside four times as long as the first took. */
+  private static final long MEND_PAUSE_MILLIS = 2000;
+
   private final SortedMap<Integer, ShardCopy> copies;
   private final Workshop shop;
   private final Env env;
@@ -54,6 +60,8 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
 
   /** Those that nobody has offered, and whose feed was not whole. */
   private final SortedSet<Integer> sourceless = new TreeSet<>();
+
+  private final Map<Integer, Long> mendAtMillis = new HashMap<>();
 
   private Plan plan = Plan.EMPTY;
   private long restoredAt;
@@ -78,6 +86,7 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
     handover = new Handover(env, spec, this);
     origin = new FeedOrigin(env, logs);
     digests = new DigestExchange(env, self, copies);
+    env.network().serve(ExcerptLender.SERVICE, _ -> new ExcerptLender(env, copies));
     Lender.Slots slots = new Lender.Slots();
     env.network().serve(Message.SERVICE, _ -> new Caller(slots));
   }
@@ -185,10 +194,31 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
         || !copy(shard).wouldTakeTheFeed(restoredAt >= plan.losses().leaptTo())
         || !origin.hadStore(plan)) {
       sourceless.add(shard);
+      mendIfDue(copy(shard));
     } else if (!copy(shard).hasUnknownPromise()) {
       copy(shard).begin(ShardCheckpoint.atStart(shard), Contents.empty(shard));
       seekCopies();
     }
+  }
+
+  private void mendIfDue(ShardCopy copy) {
+    ShardCheckpoint damaged = copy.mendable();
+    long began = env.loop().nowMillis();
+    if (damaged == null || shop.merging || began < mendAtMillis.getOrDefault(copy.shard, began)) {
+      return;
+    }
+    Roster roster = rosters.roster();
+    List<Address> lenders =
+        plan.nodes(Role.STORE).stream()
+            .filter(store -> !store.name().equals(self) && roster.isUp(store.name()))
+            .map(NodeSpec::address)
+            .toList();
+    Runnable rest =
+        () -> {
+          long now = env.loop().nowMillis();
+          mendAtMillis.put(copy.shard, now + MEND_PAUSE_MILLIS + 4 * (now - began));
+        };
+    new ShardMend(shop, copy, damaged, plan.losses(), lenders, rest).start();
   }
 
   @Override

@@ -8,10 +8,12 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.replica.DiskWork;
+import org.nearwatch.replica.KeptFolders;
 import org.nearwatch.store.index.SegmentFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -125,6 +127,32 @@ final class Shelf {
         },
         done,
         failed);
+  }
+
+  /** Puts the checkpoint, if there is one, among the files that are kept of its history. */
+  void keepIn(KeptFolders folders, Runnable done, Consumer<IOException> failed) {
+    enqueue(
+        () -> {
+          ShardCheckpoint saved = durable;
+          work.chore(
+              () -> {
+                if (saved != null) {
+                  Stream<String> segments = saved.image().files().stream().map(SegmentFile::name);
+                  folders.keepAlso(
+                      saved.position(),
+                      Stream.concat(segments, Stream.of(checkpointName)).toList());
+                }
+                return checkpointName;
+              },
+              _ -> {
+                nextTurn();
+                done.run();
+              },
+              cause -> {
+                nextTurn();
+                failed.accept(cause);
+              });
+        });
   }
 
   /** Deletes the checkpoint, and then every segment. */

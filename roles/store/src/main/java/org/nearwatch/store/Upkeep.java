@@ -61,13 +61,14 @@ final class Upkeep {
     this.contents = contents;
     loop = shop.env.loop();
     shard = from.shard();
-    savedPosition = from.position();
+    savedPosition = from.equals(shelf.durable()) ? from.position() : 0;
     savedTrail = from.trail();
     saveAtMillis = loop.nowMillis();
     retryAtMillis = saveAtMillis;
     scrubAtMillis = saveAtMillis;
     ageAtMillis = saveAtMillis + shop.keepRemovedMillis();
     shelf.hold(contents.files());
+    contents.reportDamageTo(this::onDamage);
   }
 
   void close() {
@@ -88,12 +89,16 @@ final class Upkeep {
 
   void onDamage(IOException cause) {
     if (!damaged) {
-      LOG.error("shard {} will be fetched again: {}", shard, cause.getMessage());
+      LOG.error("shard {} will be fetched again, or mended: {}", shard, cause.getMessage());
       shop.damages++;
     }
     damaged = true;
     passClears = false;
     scrubAtMillis = Math.min(scrubAtMillis, loop.nowMillis() + RETRY_MILLIS);
+  }
+
+  boolean maySave(long position) {
+    return position >= leastPosition;
   }
 
   void saveSoon() {

@@ -34,6 +34,7 @@ final class Workshop {
   long checkpoints;
   long merges;
   long damages;
+  long mends;
 
   private final long reserveBytes;
   private long freeBytes = UNMEASURED;
@@ -96,7 +97,8 @@ final class Workshop {
         .figure(Signal.DISK_FAILING, isFailing() ? 1 : 0)
         .figure("checkpoints_total", checkpoints)
         .figure("segment_merges_total", merges)
-        .figure("shard_damages_total", damages);
+        .figure("shard_damages_total", damages)
+        .figure("shard_mends_total", mends);
     folders.report(status, full);
     if (freeBytes != UNMEASURED) {
       status.figure(Signal.DISK_SHEDDING, full ? 1 : 0).figure(Signal.DISK_LEFT_BYTES, leftBytes);

@@ -121,6 +121,36 @@ class FurthestCopyTest {
     LeapTest.checkEachAndGoOn(fresh);
   }
 
+  @Test
+  void takingARecoveryBackKeepsWhatHadNotBeenSavedBeforeIt() {
+    rig.churn(30);
+    rig.await(
+        "checkpoints",
+        () ->
+            rig.status("s0").durablePosition() >= rig.end
+                && rig.status("s1").durablePosition() >= rig.end);
+    Rig.LogImage better = rig.imageOfLog();
+    rig.churn(30);
+    rig.world.runFor(50);
+    rig.forceRecoveryFrom(behind);
+    rig.await("an answer", rig::answers);
+
+    LeapTest.takeBackTo(rig, better);
+    LeapTest.checkEachAndGoOn(rig);
+  }
+
+  @Test
+  void aNodeThatOnlyTheLostHistoryMadeAHolderServesAlone() {
+    rig.join("s2", "c");
+    rig.await("its copies", () -> rig.figure("s2", "shards_live") == Rig.SHARDS);
+    rig.churn(30);
+    rig.world.runFor(100);
+    rig.machine("s0").kill();
+    rig.machine("s1").kill();
+    rig.forceRecoveryFrom(behind);
+    rig.await("an answer", rig::answers);
+  }
+
   /** Only s1 sees it. */
   private void goOnUnderAnotherLeader() {
     rig.machine("s0").kill();

@@ -61,7 +61,9 @@ class LeapTest {
     rig.churn(60);
     rig.world.runFor(5000);
     rig.stores.keySet().forEach(store -> rig.machine(store).kill());
-    rig.machine("s0").disk().flipBit("shard-0", 20, 1);
+    SimDisk disk = rig.machine("s0").disk();
+    disk.flipBit("shard-0", 20, 1);
+    disk.flipBit("shard-0", (int) disk.open("shard-0").size() - 1, 1);
     rig.machine("s1").disk().delete("shard-1");
     rig.stores.keySet().forEach(rig::start);
 
@@ -372,7 +374,7 @@ class LeapTest {
     return seen;
   }
 
-  private static void takeBackTo(Rig rig, Rig.LogImage image) {
+  static void takeBackTo(Rig rig, Rig.LogImage image) {
     rig.stores.keySet().forEach(store -> rig.machine(store).cutPower());
     rig.forceRecoveryFrom(image);
     rig.stores.keySet().forEach(rig::start);

@@ -95,8 +95,11 @@ class RecoveryTest {
     rig.machine("s0").kill();
     rig.machine("s1").kill();
     SimDisk disk = rig.machine("s0").disk();
-    disk.flipBit(
-        disk.list().stream().filter(name -> name.startsWith(prefix)).findFirst().get(), 20, 1);
+    String file = disk.list().stream().filter(name -> name.startsWith(prefix)).findFirst().get();
+    // Less than this the node would mend by itself.
+    for (int at = 20; at < disk.open(file).size(); at += 20) {
+      disk.flipBit(file, at, 1);
+    }
     List<String> segments = rig.segments("s0");
     rig.start("s0");
     rig.await("the complaint", () -> rig.figure("s0", "shards_sourceless") == 1);

@@ -1,5 +1,6 @@
 package org.nearwatch.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -58,7 +59,10 @@ import org.nearwatch.log.UncommittedTail;
 import org.nearwatch.planner.PlannerNode;
 import org.nearwatch.storage.Question;
 import org.nearwatch.storage.StoreClient;
+import org.nearwatch.storage.Stored;
 import org.nearwatch.storage.StoredMatch;
+import org.nearwatch.store.index.Contents;
+import org.nearwatch.store.index.Image;
 import org.nearwatch.testkit.SimDisk;
 import org.nearwatch.testkit.SimNode;
 import org.nearwatch.testkit.SimWorld;
@@ -323,13 +327,18 @@ final class Rig {
     await(words, () -> problems().stream().anyMatch(line -> line.contains(words)));
   }
 
-  /** Flips a bit in each of a shard's segments, this share of the way through it. */
+  /** Spoils a byte in each of a shard's segments, this share of the way through it. */
   void damage(String store, int shard, double share) {
+    flip(4, store, shard, share);
+  }
+
+  /** Flips so many bits of such a byte. */
+  void flip(int bits, String store, int shard, double share) {
     SimDisk disk = machine(store).disk();
     for (String name : segments(store)) {
-      long size = disk.open(name).size();
-      if (ShardDraft.owns(shard, name) && size > 0) {
-        disk.flipBit(name, (int) (share * (size - 1)), 1);
+      long size = ShardDraft.owns(shard, name) ? disk.open(name).size() : 0;
+      for (int bit = 0; size > 0 && bit < bits; bit++) {
+        disk.flipBit(name, (int) (share * (size - 1)), bit);
       }
     }
   }
@@ -485,6 +494,29 @@ final class Rig {
       assertThat(matches).isEqualTo(truth.nearest(asked.get(i), SHARDS));
     }
     return true;
+  }
+
+  /** Checks that every node's files have just the live posts, byte for byte. */
+  void checkFiles() throws IOException {
+    for (String store : stores.keySet()) {
+      await("checkpoints", () -> status(store).durablePosition() >= end);
+      SimDisk disk = machine(store).disk();
+      Map<Long, Truth.Draft> found = new TreeMap<>();
+      long posts = 0;
+      for (int shard = 0; shard < SHARDS; shard++) {
+        Image image = ShardCheckpoint.load(shard, disk, Shelf.checkpointName(shard)).image();
+        Contents contents = Contents.open(shard, image, disk);
+        posts += contents.posts();
+        for (Truth.Draft draft : truth.live.values()) {
+          for (Stored post : contents.lookUp(draft.id().getBytes(UTF_8))) {
+            assertThat(post.record()).isEqualTo(draft.record());
+            found.put(post.position(), draft);
+          }
+        }
+        contents.close();
+      }
+      assertThat(found).isEqualTo(truth.live).hasSize((int) posts);
+    }
   }
 
   /** Checks one node's copies, which must be all, by freezing the others. */

@@ -15,7 +15,13 @@ final class BlockInput {
   private static final int MASK = SegmentFile.BLOCK_BYTES - 1;
   private static final int BULK_BLOCKS = 128;
 
+  /** As {@link DiskFile#readChecked}. */
+  interface Reader {
+    boolean read(long offset, byte[] into, int length, BooleanSupplier isSound) throws IOException;
+  }
+
   private final SegmentFile segment;
+  private final Reader reader;
   private final DiskFile file;
   private final byte[] stored;
   private final BooleanSupplier isSound = this::isSound;
@@ -31,19 +37,25 @@ final class BlockInput {
 
   private int base;
 
-  private BlockInput(SegmentFile segment, DiskFile file, int blocks) {
+  private BlockInput(SegmentFile segment, DiskFile file, Reader reader, int blocks) {
+    this.reader = reader;
     this.segment = segment;
     this.file = file;
     stored = new byte[blocks * SegmentFile.STRIDE];
   }
 
   static BlockInput atRandom(SegmentFile segment, DiskFile file) {
-    return new BlockInput(segment, file, 1);
+    return new BlockInput(segment, file, file::readChecked, 1);
+  }
+
+  /** The same, with {@link BitCorrection}. */
+  static BlockInput correcting(SegmentFile segment, DiskFile file) {
+    return new BlockInput(segment, file, new BitCorrection(file), 1);
   }
 
   /** For a pass from front to back. */
   static BlockInput inBulk(SegmentFile segment, DiskFile file) {
-    return new BlockInput(segment, file, BULK_BLOCKS);
+    return new BlockInput(segment, file, file::readChecked, BULK_BLOCKS);
   }
 
   /** Moves to an offset, for a read that follows. */
@@ -70,7 +82,7 @@ final class BlockInput {
     try {
       boolean sound =
           stored.length == SegmentFile.STRIDE
-              ? file.readChecked(offset, stored, segment.storedBytes(needed, 1), isSound)
+              ? reader.read(offset, stored, segment.storedBytes(needed, 1), isSound)
               : fetchInBulk(offset);
       if (!sound) {
         throw SegmentFile.mismatch(needed);

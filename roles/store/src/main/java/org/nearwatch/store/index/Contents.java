@@ -1,12 +1,14 @@
 package org.nearwatch.store.index;
 
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,7 @@ public final class Contents {
   private long subscribes;
   private long digest;
   private Losses losses = Losses.NONE;
+  private Consumer<IOException> onDamage = _ -> {};
 
   private Contents(int shard, Image image) {
     this.shard = shard;
@@ -123,12 +126,49 @@ public final class Contents {
             ? Records.id(record, 0, record.length)
             : new byte[0];
     if (id.length > 0) {
-      lookUp(id).forEach(older -> superseded.add(older.position()));
+      superseded.addAll(positionsOf(id));
     }
     addBeside(position, record);
   }
 
-  /** The same, but older posts with its id stay live. */
+  /** Of the live posts that have an id. One whose record is damaged is known by its id's hash. */
+  private LongList positionsOf(byte[] id) throws IOException {
+    long hash = Key.hash(id);
+    LongList found = new LongArrayList();
+    for (Run run : runs) {
+      run.visit(
+          Key.ID,
+          hash,
+          0,
+          hash,
+          (_, doc) -> {
+            if (run.states.isLive(doc)) {
+              byte[] record = recordIfSound(run, doc);
+              if (record == null || Arrays.equals(Records.id(record, 0, record.length), id)) {
+                found.add(run.position(doc));
+              }
+            }
+            return true;
+          });
+    }
+    return found;
+  }
+
+  private byte @Nullable [] recordIfSound(Run run, int doc) {
+    try {
+      return run.record(doc);
+    } catch (IOException e) {
+      onDamage.accept(e);
+      return null;
+    }
+  }
+
+  /** Sets who hears of a damaged record that a method has done without. */
+  public void reportDamageTo(Consumer<IOException> listener) {
+    onDamage = listener;
+  }
+
+  /** Like {@link #add}, but older posts with its id stay live. */
   public void addBeside(long position, byte[] record) {
     tail.add(position, record);
     count(Records.kind(record, 0), position, 1);
@@ -151,14 +191,18 @@ public final class Contents {
   }
 
   /**
-   * Removes the subscribe that an unsubscribe names. Like the matchers, it goes by the whole key.
+   * Removes the subscribe that an unsubscribe names. Like the matchers, it goes by the whole key,
+   * unless the record is damaged. A key is sealed, so its position suffices.
    */
   public void unsubscribe(SubscriptionKey key) throws IOException {
-    byte[] record = body(key.position());
-    if (record != null
-        && Records.kind(record, 0) == Records.SUBSCRIBE
-        && Records.key(record, 0, key.position()).equals(key)) {
-      remove(Records.SUBSCRIBE, key.position());
+    for (Run run : runs) {
+      int doc = run.find(key.position());
+      if (doc >= 0 && run.states.isLive(doc) && run.kind(doc) == Records.SUBSCRIBE) {
+        byte[] record = recordIfSound(run, doc);
+        if (record == null || Records.key(record, 0, key.position()).equals(key)) {
+          remove(Records.SUBSCRIBE, key.position());
+        }
+      }
     }
   }
 
@@ -195,7 +239,7 @@ public final class Contents {
 
   /**
    * Gives the live posts whose expiry is no later than a time of day, for as long as the visitor
-   * says true, and says whether it always did.
+   * says true, and says whether it always did. A damaged one holds up no others.
    */
   public boolean visitExpired(long wallMillis, Predicate<Stored> visitor) throws IOException {
     return visitExpired(Long.MIN_VALUE, wallMillis, visitor);
@@ -210,8 +254,12 @@ public final class Contents {
   /** The same for the live posts whose id a later post has taken, even one that has since left. */
   public boolean visitSuperseded(Predicate<Stored> visitor) throws IOException {
     for (long position : superseded) {
-      if (!visitor.test(new Stored(position, Objects.requireNonNull(body(position))))) {
-        return false;
+      for (Run run : runs) {
+        int doc = run.find(position);
+        byte[] record = doc < 0 ? null : recordIfSound(run, doc);
+        if (record != null && !visitor.test(new Stored(position, record))) {
+          return false;
+        }
       }
     }
     return true;
@@ -246,9 +294,10 @@ public final class Contents {
           after,
           most,
           (_, doc) -> {
-            goesOn[0] =
-                !run.states.isLive(doc)
-                    || visitor.test(new Stored(run.position(doc), run.record(doc)));
+            if (run.states.isLive(doc)) {
+              byte[] record = key == Key.EXPIRY ? recordIfSound(run, doc) : run.record(doc);
+              goesOn[0] = record == null || visitor.test(new Stored(run.position(doc), record));
+            }
             return goesOn[0];
           });
     }

@@ -28,9 +28,9 @@ import org.nearwatch.core.wire.WireReader;
 final class IndexSegment extends Run {
   static final Format FORMAT = new Format("nearwatch-segment", 1);
 
-  private static final int ROW_BYTES = 20;
-  private static final int PLACE = 4;
-  private static final int POSITION = 12;
+  static final int ROW_BYTES = 20;
+  static final int PLACE = 4;
+  static final int POSITION = 12;
 
   final SegmentFile file;
 
@@ -45,9 +45,9 @@ final class IndexSegment extends Run {
   private final BlockInput in;
 
   private final int size;
-  private final long firstPosition;
+  final long firstPosition;
   private final long lastPosition;
-  private final long rows;
+  final long rows;
 
   private final KeyTable[] tables = new KeyTable[Key.ALL.size()];
   private final IdFilter ids;

@@ -1,0 +1,104 @@
+package org.nearwatch.store.index;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.io.IOException;
+import java.util.function.LongPredicate;
+import org.nearwatch.core.io.Disk;
+import org.nearwatch.storage.Stored;
+
+/** The live docs of a damaged segment, while they are gathered. One thread has it at a time. */
+public final class Patch {
+  private static final int MOST_ASKED = 10_000;
+
+  private final Long2ObjectSortedMap<byte[]> records = new Long2ObjectAVLTreeMap<>();
+
+  /** Where there may be a live doc whose record it lacks. */
+  private final Stretches wanted = new Stretches();
+
+  /** Those of them at which there is one. */
+  private final LongSet unread = new LongOpenHashSet();
+
+  private final long last;
+
+  Patch(long last) {
+    this.last = last;
+  }
+
+  /** The position through which it takes the segment's place. */
+  public long last() {
+    return last;
+  }
+
+  /** There may be live docs of which it knows nothing, from this position on. */
+  void doubt(long first) {
+    wanted.add(first, last);
+  }
+
+  /** The doc is live. Its record is wanted if it is empty. */
+  void add(Stored doc) {
+    if (doc.record().length > 0) {
+      records.putIfAbsent(doc.position(), doc.record());
+    } else if (!records.containsKey(doc.position()) && !wanted.has(doc.position())) {
+      wanted.add(doc.position(), doc.position());
+      unread.add(doc.position());
+    }
+  }
+
+  /** What to ask another copy for next. It is empty once the patch is whole. */
+  public Stretches wanted() {
+    return wanted.first(MOST_ASKED);
+  }
+
+  /**
+   * Takes the records of docs that are known to be live, and says whether there were any.
+   *
+   * @param isShared where the excerpt is of the same feed
+   */
+  public boolean takeRecords(Excerpt excerpt, LongPredicate isShared) {
+    int before = unread.size();
+    for (Stored doc : excerpt.live()) {
+      if (doc.record().length > 0
+          && isShared.test(doc.position())
+          && unread.remove(doc.position())) {
+        wanted.remove(doc.position(), doc.position());
+        add(doc);
+      }
+    }
+    return unread.size() < before;
+  }
+
+  /**
+   * Takes the word of a later checkpoint on which docs are live, and says whether that was news.
+   * The patch then lacks those that were removed in between.
+   */
+  public boolean takeWord(Excerpt later) {
+    long before = wanted.size() - unread.size();
+    int unreadBefore = unread.size();
+    wanted.removeAll(later.complete());
+    unread.removeIf((long position) -> later.complete().has(position));
+    later.live().stream().filter(doc -> later.complete().has(doc.position())).forEach(this::add);
+    return wanted.size() - unread.size() < before || unread.size() < unreadBefore;
+  }
+
+  /** Whether any doc has yet to be written. */
+  public boolean hasMore() {
+    return !records.isEmpty();
+  }
+
+  /** Makes a segment of its first docs, in about so much heap, and lets go of them. It blocks. */
+  public Image.Part writeSome(Disk disk, String name, long salt, long wallMillis, long heapBytes)
+      throws IOException {
+    Contents some = Contents.empty(0);
+    do {
+      long position = records.firstLongKey();
+      some.addBeside(position, records.remove(position));
+    } while (hasMore() && some.unwrittenBytes() < heapBytes);
+    Contents.Snapshot snapshot = some.snapshot();
+    snapshot.rewrite().write(disk, name, salt, wallMillis);
+    snapshot.rewrite().abandon();
+    return snapshot.image().parts().getFirst();
+  }
+}

@@ -1,0 +1,86 @@
+package org.nearwatch.store.index;
+
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+
+/** A set of positions, as stretches that do not overlap. */
+public final class Stretches {
+  /** The last position of each, by its first. */
+  private final NavigableMap<Long, Long> ends = new TreeMap<>();
+
+  /** It must have none of them yet. */
+  void add(long first, long last) {
+    if (first <= last) {
+      ends.put(first, last);
+    }
+  }
+
+  void remove(long first, long last) {
+    while (meets(first, last)) {
+      Map.Entry<Long, Long> met = Objects.requireNonNull(ends.floorEntry(last));
+      ends.remove(met.getKey());
+      add(met.getKey(), first - 1);
+      if (last < met.getValue()) {
+        add(last + 1, met.getValue());
+      }
+    }
+  }
+
+  void removeAll(Stretches others) {
+    others.ends.forEach(this::remove);
+  }
+
+  boolean meets(long first, long last) {
+    Map.Entry<Long, Long> nearest = ends.floorEntry(last);
+    return first <= last && nearest != null && nearest.getValue() >= first;
+  }
+
+  boolean has(long position) {
+    return meets(position, position);
+  }
+
+  /** How many positions it has. */
+  long size() {
+    return ends.entrySet().stream().mapToLong(each -> each.getValue() - each.getKey() + 1).sum();
+  }
+
+  public boolean isEmpty() {
+    return ends.isEmpty();
+  }
+
+  /** A copy of its first stretches. */
+  Stretches first(int count) {
+    Stretches some = new Stretches();
+    ends.entrySet().stream().limit(count).forEach(each -> some.add(each.getKey(), each.getValue()));
+    return some;
+  }
+
+  /** Names the first few. */
+  @Override
+  public String toString() {
+    return ends.entrySet().stream()
+        .limit(10)
+        .map(
+            each ->
+                each.getKey()
+                    + (each.getKey().equals(each.getValue()) ? "" : " to " + each.getValue()))
+        .collect(Collectors.joining(", "));
+  }
+
+  public void write(WireWriter out) {
+    out.list(ends.entrySet(), (each, _) -> out.varint(each.getKey()).varint(each.getValue()));
+  }
+
+  public static Stretches read(WireReader in) {
+    Stretches read = new Stretches();
+    for (int left = in.count(2); left > 0; left--) {
+      read.add(in.varlong(), in.varlong());
+    }
+    return read;
+  }
+}

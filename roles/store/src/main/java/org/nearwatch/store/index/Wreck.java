@@ -1,0 +1,110 @@
+package org.nearwatch.store.index;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.nearwatch.core.io.Disk;
+import org.nearwatch.storage.Stored;
+
+/**
+ * A checkpoint's segments, of which any may be damaged. All methods block.
+ *
+ * @param corrects they are read with {@link BitCorrection}
+ */
+public record Wreck(Disk disk, Image image, long position, boolean corrects) {
+  /** An excerpt ends once it has so much. */
+  private static final int EXCERPT_BYTES = 1 << 20;
+
+  public Wreck corrected() {
+    return new Wreck(disk, image, position, /* corrects= */ true);
+  }
+
+  /** What it has at some positions, or at the first of those. */
+  public Excerpt excerpt(Stretches wanted) throws IOException {
+    List<Stored> live = new ArrayList<>();
+    Stretches complete = wanted.first(Integer.MAX_VALUE);
+    long bytes = 0;
+    for (int part = 0; part < image.parts().size(); part++) {
+      try (Remains remains = open(part)) {
+        long first = first(part, remains);
+        long last = last(part, remains);
+        if (!wanted.meets(first, last)) {
+          continue;
+        }
+        if (!remains.namesAll()) {
+          complete.remove(first, last);
+        }
+        for (int doc : remains.liveDocs(wanted::has)) {
+          Stored next = remains.doc(doc);
+          if (bytes >= EXCERPT_BYTES) {
+            complete.remove(next.position(), Long.MAX_VALUE);
+            return new Excerpt(live, complete);
+          }
+          live.add(next);
+          bytes += Long.BYTES + next.record().length;
+        }
+      }
+    }
+    return new Excerpt(live, complete);
+  }
+
+  /** Whether every block of a segment can be read. */
+  public boolean isSound(int part) {
+    SegmentFile file = image.parts().get(part).file();
+    try {
+      for (int block = 0; block < file.blocks(); block += SegmentFile.CHUNK_BLOCKS) {
+        var _ = file.readChunk(disk, block);
+      }
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** What is left of a segment's live docs, but for those that the patch before it covers. */
+  public Patch patch(int part, long coveredThrough) throws IOException {
+    try (Remains remains = open(part)) {
+      Patch patch = new Patch(last(part, remains));
+      if (!remains.namesAll()) {
+        patch.doubt(Math.max(coveredThrough + 1, first(part, remains)));
+      }
+      for (int doc : remains.liveDocs(each -> each > coveredThrough)) {
+        patch.add(remains.doc(doc));
+      }
+      return patch;
+    }
+  }
+
+  /**
+   * The least position at which a segment may have a live doc. Segments are in the feed's order.
+   */
+  private long first(int part, Remains own) throws IOException {
+    if (own.isBounded()) {
+      return own.first();
+    }
+    long before = 0;
+    for (int other = part - 1; other >= 0 && before == 0; other--) {
+      try (Remains remains = open(other)) {
+        before = remains.last();
+      }
+    }
+    return before + 1;
+  }
+
+  private long last(int part, Remains own) throws IOException {
+    if (own.isBounded()) {
+      return own.last();
+    }
+    long after = Long.MAX_VALUE;
+    for (int other = part + 1; other < image.parts().size() && after == Long.MAX_VALUE; other++) {
+      try (Remains remains = open(other)) {
+        after = remains.first();
+      }
+    }
+    return Math.min(after - 1, position);
+  }
+
+  private Remains open(int part) throws IOException {
+    return new Remains(disk, image.parts().get(part), corrects);
+  }
+}

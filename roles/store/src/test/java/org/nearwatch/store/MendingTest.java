@@ -1,0 +1,99 @@
+package org.nearwatch.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nearwatch.core.cluster.ShardState;
+import org.nearwatch.feed.Write;
+import org.nearwatch.testkit.SimDisk;
+
+/** Damage in every copy of a shard at once, while the feed no longer has what is damaged. */
+class MendingTest {
+  @ParameterizedTest
+  @CsvSource({"0.05, 0.25", "0.45, 0.55", "0.6, 0.7", "0.1, 1", "1, 1"})
+  void twoCopiesMendEachOtherWhilePostsAreRemoved(double here, double there) {
+    Rig rig = stopped("a", "b");
+    rig.damage("s0", 0, here);
+    rig.damage("s1", 0, there);
+    rig.stores.keySet().forEach(rig::start);
+    rig.churn(200);
+    checkMended(rig);
+  }
+
+  @Test
+  void aSegmentThatIsGoneIsMadeAgainFromADamagedCopy() {
+    Rig rig = stopped("a", "b");
+    SimDisk disk = rig.machine("s0").disk();
+    rig.segments("s0").stream().filter(name -> ShardDraft.owns(0, name)).forEach(disk::delete);
+    rig.start("s1");
+    rig.churn(200);
+    rig.await("a later checkpoint", () -> rig.status("s1").durablePosition() >= rig.end);
+    rig.machine("s1").kill();
+    rig.damage("s1", 0, 1);
+    rig.stores.keySet().forEach(rig::start);
+    checkMended(rig);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.7, 0.85, 1})
+  void theOnlyCopyMakesItsTablesAgain(double where) {
+    Rig rig = stopped("a");
+    rig.damage("s0", 0, where);
+    rig.start("s0");
+    rig.churn(200);
+    checkMended(rig);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.1, 0.45})
+  void oneFlippedBitIsTurnedBackIfNoOtherNodeHasTheRecord(double where) {
+    Rig rig = stopped("a");
+    rig.flip(1, "s0", 0, where);
+    rig.start("s0");
+    checkMended(rig);
+  }
+
+  @Test
+  void aBadBitInEveryCheckpointLosesNothing() {
+    Rig rig = stopped("a", "b");
+    rig.stores.keySet().forEach(store -> rig.machine(store).disk().flipBit("shard-0", 20, 1));
+    rig.stores.keySet().forEach(rig::start);
+    rig.churn(3);
+    LeapTest.checkEachAndGoOn(rig);
+  }
+
+  @Test
+  void aPostThatNoNodeCanReadDoesNotEndTheCopyWhenItsIdIsUsedAgain() {
+    Rig rig = stopped("a");
+    rig.damage("s0", 0, 0.1);
+    rig.start("s0");
+    rig.log.append(
+        rig.truth.live.values().stream().map(each -> new Write(each.record(), null)).toList());
+
+    rig.await("the sweep of the others", () -> rig.swept.size() > rig.truth.live.size() - 15);
+    assertThat(rig.swept.size()).isLessThan(rig.truth.live.size());
+    assertThat(rig.status("s0").shards()).allMatch(ShardState::live);
+  }
+
+  private static Rig stopped(String... hosts) {
+    Rig rig = Rig.trimmed(hosts);
+    rig.world.runFor(5000);
+    rig.stores.keySet().forEach(store -> rig.machine(store).kill());
+    return rig;
+  }
+
+  private static void checkMended(Rig rig) {
+    rig.await(
+        "a mend",
+        () -> {
+          var _ = rig.answers();
+          return rig.stores.keySet().stream()
+              .anyMatch(each -> rig.figure(each, "shard_mends_total") > 0);
+        });
+    rig.churn(3);
+    LeapTest.checkEachAndGoOn(rig);
+  }
+}
