@@ -22,14 +22,14 @@ So a copy crosses the leap with what it has. It is then no longer a function of 
 |---|---|
 | One plan record, after which the winner answers and the others fetch | Until they have, edits are acknowledged against one disk. If that is lost, the shard waits for good, though two copies have all that the log has |
 | Nodes fetch the furthest copy that the roster shows, and one record notes that they agree | A further copy that appears just then can be fetched over all the copies that the record names, by nodes that have yet to hear of it |
-| **Two records**: choose, fetch, settle | Chosen. A claim counts only if it was made under the last choice. Nothing answers before the second record, so a winner that dies is replaced at no cost |
+| **Two records**: choose, fetch, settle | Chosen. A claim counts only if it was made under the last choice. Nothing answers before the second record, so a winner whose disk is lost can be replaced |
 
 The price is that a shard is out of service for as long as a fetch takes, if a holder that is up was behind at the recovery.
 
 Any store node may claim, since the lost history may have moved the shard off every holder that the plan still knows. The planner does not wait for a node that is dead, since a forced recovery
 usually follows the loss of hosts. It does wait, with no limit, for one that is up and has not spoken, and `problems` names it: an operator is there, and a guess would lose writes.
 
-A further copy that returns after the second record is replaced. To let it win would undo edits: a `DELETE` that found nothing would see the post appear. For the same reason such a copy
+A further copy that returns after the second record does not win, and is [kept for an operator](store-holds.md). To let it win would undo edits: a `DELETE` that found nothing would see the post appear. For the same reason such a copy
 ranks below the chosen ones at the next leap. It does win there if no other is left, so a second recovery is the way out when all the chosen copies are lost.
 
 ## What else a lost write touches

@@ -3,6 +3,7 @@ package org.nearwatch.cli.cluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.UserPrincipal;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
@@ -64,6 +65,7 @@ public final class RecoverCommand implements Callable<Integer> {
     if (!Files.isDirectory(dir.resolve(BackupManifest.FILES))) {
       throw new IOException(dir + " is not a node's folder; give the --dir that the node has");
     }
+    requireOwn(dir.resolve(BackupManifest.FILES));
     // The runtime takes the folder's lock, which a running node holds. It runs no logic here.
     try (NodeRuntime runtime = new NodeRuntime(dir, null, _ -> {})) {
       var extent = ForcedRecovery.order(cluster, self, runtime.start(Env::disk), dir, without);
@@ -80,5 +82,18 @@ public final class RecoverCommand implements Callable<Integer> {
               String.join(" and ", without));
     }
     return 0;
+  }
+
+  /** The node could not open files that another user has written, and would call them damaged. */
+  private static void requireOwn(Path folder) throws IOException {
+    Path trial = Files.createTempFile(folder, "owner", ".tmp");
+    UserPrincipal self = Files.getOwner(trial);
+    Files.delete(trial);
+    UserPrincipal owner = Files.getOwner(folder);
+    if (!owner.equals(self)) {
+      throw new IOException(
+          "%s belongs to %s, who could not open the files that %s writes; run this as %2$s"
+              .formatted(folder, owner.getName(), self.getName()));
+    }
   }
 }

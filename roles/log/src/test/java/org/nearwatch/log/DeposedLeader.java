@@ -28,6 +28,7 @@ public final class DeposedLeader {
     List<FeedSpan> steps = rehearse(committed, disk, settings);
     WireWriter entry = Entry.begin(1, 0, Rules.proposed(settings), 0);
     entry.u8(Entry.Item.RUN.ordinal()).i64(steps.getLast().runs().last());
+    entry.u8(Entry.Item.FENCES.ordinal()).varint(0);
     entry.u8(Entry.Item.WRITES.ordinal()).varint(records.size());
     for (int i = 0; i < records.size(); i++) {
       entry.i64(Terms.mix(i + 1)).i64(i).i64(0).bytes(records.get(i));
@@ -35,7 +36,9 @@ public final class DeposedLeader {
     LogPoint last = steps.getLast().applied();
     ModelConsensus.Image whole =
         committed.with(new LogPoint(last.term(), last.index() + 1), entry.toBytes());
-    Optional<FeedSpan> cut = UncommittedTail.cut(rehearse(whole, disk, settings), seen);
+    List<FeedSpan> all = rehearse(whole, disk, settings);
+    assertThat(all.getLast().end()).isEqualTo(steps.getLast().end() + records.size());
+    Optional<FeedSpan> cut = UncommittedTail.cut(all, seen);
     cut.ifPresent(feed -> assertThat(feed.applied()).isEqualTo(last));
     return cut.isPresent() ? committed : whole;
   }

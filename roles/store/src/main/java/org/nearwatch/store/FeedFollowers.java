@@ -30,7 +30,7 @@ import org.nearwatch.storage.Sharding;
  */
 final class FeedFollowers {
   /** Of followers, and of scouts. Each may have {@code ReadProtocol.WINDOW_BYTES} in the heap. */
-  static final int MOST_READERS = 4;
+  private static final int MOST_READERS = 4;
 
   private final Env env;
   private final List<Address> logs;

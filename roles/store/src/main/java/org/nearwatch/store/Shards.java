@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Role;
-import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.cluster.RosterClient;
 import org.nearwatch.core.cluster.ShardState;
 import org.nearwatch.core.cluster.Signal;
@@ -28,6 +27,7 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Shard;
+import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.feed.ClusterKey;
 import org.nearwatch.replica.Download;
 import org.nearwatch.replica.Fetcher;
@@ -207,10 +207,12 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
     if (damaged == null || shop.merging || began < mendAtMillis.getOrDefault(copy.shard, began)) {
       return;
     }
-    Roster roster = rosters.roster();
+    // A release that knows only the first level lends nothing.
     List<Address> lenders =
-        plan.nodes(Role.STORE).stream()
-            .filter(store -> !store.name().equals(self) && roster.isUp(store.name()))
+        rosters.roster().sightings().values().stream()
+            .filter(each -> each.up() && each.status().newestLevel() > FormatLevel.FIRST)
+            .map(each -> each.status().node())
+            .filter(node -> node.role() == Role.STORE && !node.name().equals(self))
             .map(NodeSpec::address)
             .toList();
     Runnable rest =

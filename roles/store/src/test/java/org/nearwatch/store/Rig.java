@@ -126,6 +126,10 @@ final class Rig {
 
   /** The same, on the disks that {@code prepare} puts in. */
   Rig(long seed, Consumer<Rig> prepare, String... hosts) {
+    this(seed, SHARDS, prepare, hosts);
+  }
+
+  Rig(long seed, int shards, Consumer<Rig> prepare, String... hosts) {
     world = new SimWorld(seed);
     truth = new Truth(new SplittableRandom(seed));
     List<NodeSpec> all = new ArrayList<>(SimLog.threeNodes());
@@ -143,7 +147,7 @@ final class Rig {
         new ClusterSpec(
             all,
             Settings.DEFAULTS
-                .with(Setting.STORE_SHARDS, SHARDS)
+                .with(Setting.STORE_SHARDS, shards)
                 .with(Setting.RETENTION_BYTES, 0)
                 .with(Setting.RETRY_WINDOW_POSITIONS, 1000)
                 .with(Setting.CHECKPOINT_MILLIS, 2000)
@@ -491,7 +495,7 @@ final class Rig {
       if (matches == null) {
         return false;
       }
-      assertThat(matches).isEqualTo(truth.nearest(asked.get(i), SHARDS));
+      assertThat(matches).isEqualTo(truth.nearest(asked.get(i), plan().shards().size()));
     }
     return true;
   }

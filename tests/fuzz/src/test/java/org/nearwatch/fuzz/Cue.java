@@ -33,7 +33,8 @@ record Cue(int waitMillis, String service, int peer, byte[] message) {
           "feed-outline",
           "feed-tick",
           "nearwatch-changes",
-          "nearwatch-store");
+          "nearwatch-store",
+          "nearwatch-shard-digests");
 
   static Cue read(byte[] part) {
     byte[] bytes = Arrays.copyOf(part, Math.max(3, part.length));

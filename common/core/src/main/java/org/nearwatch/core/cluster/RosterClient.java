@@ -89,9 +89,14 @@ public final class RosterClient {
     return new Clocks(List.copyOf(latest.values()));
   }
 
-  /** Whether a majority of log nodes answered lately. If not, a node's silence means little. */
+  /**
+   * Whether a majority of log nodes answered lately. If not, a node's silence means little. A
+   * leader that commits hears a majority of the log's members, which after a forced recovery are
+   * fewer than the cluster file lists. So most of those that it hears will do.
+   */
   public boolean isCurrent() {
-    return 2 * boards.stream().filter(Board::answeredLately).count() > boards.size();
+    List<Board> answered = boards.stream().filter(Board::answeredLately).toList();
+    return answered.stream().anyMatch(board -> 2L * answered.size() > board.logNodesThatCount());
   }
 
   /** Whether no log node has answered for as long as makes a node count as down. */
@@ -142,6 +147,12 @@ public final class RosterClient {
 
     boolean answeredLately() {
       return loop.nowMillis() - latest.askedAtMillis() <= 2 * PERIOD_MILLIS;
+    }
+
+    long logNodesThatCount() {
+      Roster.Sighting own = latest.roster().get(name);
+      boolean commits = own != null && own.up() && own.status().leader() && own.status().ready();
+      return boards.stream().filter(each -> !commits || latest.roster().isUp(each.name)).count();
     }
 
     boolean isLargeFollower() {

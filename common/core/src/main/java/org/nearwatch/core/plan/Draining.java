@@ -97,7 +97,8 @@ public final class Draining {
     Roster.Sighting own = copies.roster().get(name);
     if (!copies.areEnough(staying)) {
       obstacles.add(
-          "the store nodes that would be left cannot hold %d copies %s: add one, or undrain one"
+          ("the store nodes that would be left cannot hold %d copies %s: add one, or undrain one. A"
+                  + " restart needs no drain")
               .formatted(copies.wanted(), copies.where()));
     }
     if (held > 0) {
