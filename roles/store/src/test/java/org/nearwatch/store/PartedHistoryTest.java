@@ -2,12 +2,15 @@ package org.nearwatch.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nearwatch.storage.Stored;
+import org.nearwatch.testkit.KnownBug;
 
 /** The log is rolled back and goes on while every store node is away. It is then forced on. */
 class PartedHistoryTest {
@@ -102,6 +105,22 @@ class PartedHistoryTest {
     bringStoresBack();
 
     rig.await("an answer", rig::answers);
+  }
+
+  @Test
+  @KnownBug(
+      value = "a store node that cannot reach a rolled-back log answers from the lost history",
+      failsWith = "[an answer from the lost history]")
+  void aCopyThatIsCutOffFromTheNewLogDoesNotAnswer() {
+    rollBackUnseen(false);
+    rig.churn(60);
+    rig.log.addresses().forEach(log -> rig.world.network().cut(log, rig.machine("s0").address()));
+    rig.machine("s0").setPaused(false);
+    rig.world.runFor(3000);
+
+    Rig.Heard<List<Stored>> heard =
+        rig.call(reply -> rig.client.lookUp(new byte[] {'x'}, rig.end, reply));
+    assertThat(heard.position).as("an answer from the lost history").isNegative();
   }
 
   private void pauseStoresAt(long position) {
