@@ -14,3 +14,5 @@ A small number may be a lifetime, so it is not taken for a time in 1970, which w
 **Test.** `ListingColumnsTest.anExpiryIsReadAsDatabasesWriteIt`.
 
 **Cost.** None. Months' names are read only in English.
+
+**The fix had a bug**, which its tester found: the `AM` of `America/New_York` was taken for the morning.

@@ -16,3 +16,5 @@ The headings `Expires At` and `Within M` went unused. Each load exited with 0.
 **Tests.** `ListingColumnsTest`.
 
 **Cost.** Such files need an option that they did not need before.
+
+**The fix had a bug**, which its tester found. Any two capitals could stand before a sign, for the sake of `US$`, so `250 K€` was 250. The prefixes are now listed, and `99¢` is no longer 99.

@@ -29,3 +29,5 @@ A column such as `exported_at` does change, so only the user can say that it is 
 | A night with 5% each new, changed and sold | 7.6, 7.3, 6.9 | 48.1, 47.1, 47.6 |
 
 I had guessed at half of that. There is one `GET` for each row, 64 at a time, and the loader and the cluster together use four times the processor time. A call that reads many posts at once should give most of it back.
+
+**A tester of the fix** added times in `data`, JSON inside a cell, and an attribute's text that gains `.0` or another form of accent. `72.50` for `72.5` in a column that is no price still alerts, for the reason above.

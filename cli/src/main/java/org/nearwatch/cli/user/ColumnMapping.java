@@ -15,7 +15,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import org.nearwatch.client.Json;
 
 /** Decides which of a file's columns, or of an object's members, gives which field of a write. */
 final class ColumnMapping {
@@ -113,17 +113,21 @@ final class ColumnMapping {
         name, cell.type() == Cell.Type.TABLE ? Typed.trim(cell.text()) : cell.single(name));
   }
 
-  /** The id of a row that is bad in any way, or null if it has none that can be read. */
-  @Nullable String idIn(List<String> names, List<Cell> cells) {
-    List<Integer> found = sources("id", names);
-    if (found.size() != 1 || cells.get(found.getFirst()).isBlank()) {
-      return null;
+  /** The id and the expiry of a row that is bad in any way, as far as they can be read. */
+  Rows.Row readableOf(long line, List<String> names, List<Cell> cells) {
+    var row = new Rows.Row(line, Json.MAPPER.createObjectNode(), Json.MAPPER.createObjectNode());
+    Map<String, List<Integer>> found = new HashMap<>();
+    for (String field : List.of("id", "expires_at")) {
+      if (sources(field, names).size() == 1) {
+        found.put(field, sources(field, names));
+        try {
+          row = new RowLayout(this, names, found, List.of(), List.of(), Map.of()).read(line, cells);
+        } catch (IllegalArgumentException _) {
+          break;
+        }
+      }
     }
-    try {
-      return idOf("id", cells.get(found.getFirst()));
-    } catch (IllegalArgumentException _) {
-      return null;
-    }
+    return row;
   }
 
   /** Whether these could be a table's header. */

@@ -42,6 +42,7 @@ final class CsvRows {
   private Footer footer = new Footer();
   private @Nullable Line lastRow;
   private boolean hasStrayQuote;
+  private boolean hasSeveralTables;
   private long rows;
   private Ending.Mark lastMark = Ending.Mark.NOTHING;
 
@@ -144,6 +145,7 @@ final class CsvRows {
     if ((misfit != null || Typed.trim(latitudeIn(line)).isEmpty()) && isHeader(line)) {
       skipFooter();
       footer = new Footer();
+      hasSeveralTables = true;
       lastRow = null;
       layout = columns.ofTable(number, Header.names(line.cells()));
     } else if (!footer.takes(line)) {
@@ -171,7 +173,7 @@ final class CsvRows {
     try {
       to.accept(layout.read(line, cells));
     } catch (IllegalArgumentException e) {
-      to.reject(line, columns.idIn(layout.names(), cells), String.valueOf(e.getMessage()));
+      to.takeBad(columns.readableOf(line, layout.names(), cells), e);
     }
   }
 
@@ -256,7 +258,7 @@ final class CsvRows {
     }
     skipFooter();
     if (!footer.lines.isEmpty()) {
-      lastMark = Ending.Mark.FOOTER;
+      lastMark = hasSeveralTables ? Ending.Mark.LATER_FOOTER : Ending.Mark.FOOTER;
     } else if (rest.endsLine) {
       lastMark = Ending.Mark.END_OF_ROW;
     }

@@ -77,12 +77,18 @@ final class Difference {
               case "expires_at" -> isSameTime(now.asText(), before.asText());
               case "text" -> plain(now.asText()).equals(plain(before.asText()));
               // Filters compare texts byte for byte.
-              case "attributes" -> isSameNumber(now, before);
+              case "attributes" -> isSameNumber(now, before) || isSpoiled(now, before);
               default -> isSameData(change.name(), now, before);
             };
     if (!isSame) {
       changes.add(change);
     }
+  }
+
+  /** A text that has only lost its plain form. The way back is an edit, since it mends filters. */
+  private static boolean isSpoiled(JsonNode now, JsonNode before) {
+    return now.isTextual()
+        && plain(now.asText()).replaceFirst("^(\\d+)\\.0$", "$1").equals(before.textValue());
   }
 
   private static boolean isSameData(String name, JsonNode one, JsonNode other) {
@@ -104,6 +110,14 @@ final class Difference {
     Pattern number = AttributeColumns.isPrice(name) ? AMOUNT : WHOLE;
     if (number.matcher(one).matches() && number.matcher(other).matches()) {
       return new BigDecimal(one).compareTo(new BigDecimal(other)) == 0;
+    } else if (one.startsWith("{") && other.startsWith("{") && !one.equals(other)) {
+      try {
+        return isSameData(name, Json.parse(one, Json::tree), Json.parse(other, Json::tree));
+      } catch (IOException _) {
+        return false;
+      }
+    } else if (!one.equals(other) && isSameTime(one.replace(' ', 'T'), other.replace(' ', 'T'))) {
+      return true;
     }
     return TRUTH.matcher(one).matches() ? one.equalsIgnoreCase(other) : one.equals(other);
   }

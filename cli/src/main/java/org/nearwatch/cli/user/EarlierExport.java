@@ -26,6 +26,9 @@ final class EarlierExport {
   Ending.Mark mark = Ending.Mark.NOTHING;
   private final Export today;
   private int tailFrom;
+  private int lastNumber = Export.ABSENT;
+  private int furthestInTurn = Export.ABSENT;
+  private int stepsBack;
 
   private EarlierExport(Export today) {
     this.today = today;
@@ -69,15 +72,26 @@ final class EarlierExport {
     int number = today.numberOf(id);
     if (number != Export.ABSENT) {
       shared.set(number);
-      tailFrom = gone.size();
+      // An id that has moved by itself does not show how far today's export has come.
+      if (number == lastNumber + 1 && number > furthestInTurn) {
+        furthestInTurn = number;
+        tailFrom = gone.size();
+      }
+      stepsBack += number < lastNumber ? 1 : 0;
+      lastNumber = number;
     } else if (Ids.canBeStored(id)) {
       gone.add(new Gone(line, id));
     }
   }
 
-  /** Its ids below the last that today's export has too. */
+  /** In a random order every other id is a step back, and in the same order none is. */
+  boolean hasTodaysOrder() {
+    return 4L * stepsBack <= shared.cardinality();
+  }
+
+  /** The ids that would be missing if today's export had ended early. */
   List<Gone> tail() {
-    return gone.subList(tailFrom, gone.size());
+    return hasTodaysOrder() ? gone.subList(tailFrom, gone.size()) : gone;
   }
 
   /** Even a bad row's post may be live, from a load before. A row with no id was never put. */

@@ -16,6 +16,8 @@ record Ending(Mark mark, long rows, @Nullable String moreRows) {
     END_OF_ROW,
     /** A footer with the right count. */
     FOOTER,
+    /** The footer of one of several tables, of which more may be missing. */
+    LATER_FOOTER,
     /** The bracket that closes the list of rows. */
     END_OF_LIST;
 

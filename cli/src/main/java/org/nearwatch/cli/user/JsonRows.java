@@ -260,8 +260,7 @@ final class JsonRows {
       }
     } catch (IllegalArgumentException e) {
       if (sink != null) {
-        sink.reject(
-            line, columns.idIn(members.names(), members.cells()), String.valueOf(e.getMessage()));
+        sink.takeBad(columns.readableOf(line, members.names(), members.cells()), e);
       }
     }
   }

@@ -40,7 +40,7 @@ final class LoadLedger implements Closeable {
   private static final String PREFIX = "nearwatch-ids-";
   private static final String DRAFT = ".draft";
 
-  private final List<Path> found = new ArrayList<>();
+  private final List<Path> found;
   private final Path folder;
   private final Path entry;
   private final Path draft;
@@ -53,9 +53,7 @@ final class LoadLedger implements Closeable {
           "--ledger must name a folder, and %s is none; before the first load, make it with mkdir"
               .formatted(folder));
     }
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, PREFIX + "*")) {
-      files.forEach(found::add);
-    }
+    found = filesIn(folder);
     this.folder = folder;
     entry = folder.resolve(PREFIX + UUID.randomUUID());
     draft = Path.of(entry + DRAFT);
@@ -64,6 +62,23 @@ final class LoadLedger implements Closeable {
             new BufferedOutputStream(
                 new GZIPOutputStream(Files.newOutputStream(draft, CREATE_NEW))));
     out.writeInt(FORMAT.version());
+  }
+
+  /** The entries and drafts, or none if there is no such folder. */
+  static List<Path> filesIn(Path folder) throws IOException {
+    List<Path> found = new ArrayList<>();
+    if (Files.isDirectory(folder)) {
+      try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, PREFIX + "*")) {
+        files.forEach(found::add);
+      }
+    }
+    return found;
+  }
+
+  /** Whether a load has begun since the folder had these files. */
+  static boolean hasNewLoad(Path folder, List<Path> before) throws IOException {
+    return filesIn(folder).stream()
+        .anyMatch(file -> !before.contains(file) && !before.contains(Path.of(file + DRAFT)));
   }
 
   /** Those of earlier loads. A load that left only a draft sent nothing. */

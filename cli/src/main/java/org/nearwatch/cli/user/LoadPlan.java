@@ -126,6 +126,11 @@ final class LoadPlan implements Rows.Sink {
     }
   }
 
+  @Override
+  public boolean isWithdrawal(Rows.Row row) throws InterruptedException {
+    return today.hasExpired(row);
+  }
+
   private void enter(String id) throws IOException {
     lastId = today.numberOf(id);
     if (ledger != null && Ids.canBeStored(id)) {
@@ -186,7 +191,9 @@ final class LoadPlan implements Rows.Sink {
       mayBeCut("it has no rows");
     } else if (options.withdrawsAbsent() && ending.moreRows() != null) {
       mayBeCut("it has " + ending.moreRows());
-    } else if (!ending.mark().provesWhole() && endedBefore(Mark.FOOTER)) {
+    } else if (!ending.mark().provesWhole()
+        && ending.mark() != Mark.LATER_FOOTER
+        && (endedBefore(Mark.FOOTER) || endedBefore(Mark.LATER_FOOTER))) {
       mayBeCut("it lacks the footer that the export before it had");
     } else if (ending.mark() != Mark.NOTHING) {
       return;
@@ -224,14 +231,19 @@ final class LoadPlan implements Rows.Sink {
       }
     } else if (count > FEW && count * USUAL_SHARE > listings) {
       doubts.add(what + ", which is more than a fifth", option);
-    } else if (reader.marks().rows == null && !file.ending().mark().provesWhole()) {
+    } else if (reader.marks().rows == null
+        && (!file.ending().mark().provesWhole() || endedBefore(Mark.LATER_FOOTER))) {
       for (EarlierExport each : earlier) {
         long last = each.tail().stream().filter(one -> withdrawn.contains(one.id())).count();
-        if (last > usualTail(each.shared)) {
+        if (last > usualTail(each)) {
           doubts.add(
               what
-                  + ", and %,d are the last of the export before, as if this one had ended early"
-                      .formatted(last),
+                  + ", and %,d %s, as if this one had ended early"
+                      .formatted(
+                          last,
+                          each.hasTodaysOrder()
+                              ? "are the last of the export before"
+                              : "is far more than are new"),
               option);
         }
       }
@@ -250,11 +262,14 @@ final class LoadPlan implements Rows.Sink {
     return known.cardinality();
   }
 
-  /** How many of an earlier export's last ids may well be gone, given the ids that it shares. */
-  private long usualTail(BitSet shared) {
+  /** How many of an earlier export's last ids may well be gone. */
+  private long usualTail(EarlierExport before) {
+    BitSet shared = before.shared;
     if ((lastRow == null && !shared.get(lastId)) || file.text().endsWithABlock()) {
       // Its writer may have ended with an error message, or died between two writes.
       return 0;
+    } else if (!before.hasTodaysOrder()) {
+      return FEW + LEAVING_FOR_EACH_NEW * ((long) today.size() - shared.cardinality());
     }
     long newAtTop = shared.isEmpty() ? 0 : shared.nextSetBit(0);
     long newAtEnd = Math.max(0, lastListing + 1 - shared.length());

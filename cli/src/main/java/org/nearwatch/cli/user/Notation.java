@@ -45,7 +45,7 @@ final class Notation {
           .collect(
               joining(
                   "|",
-                  "(?:[A-Z]{0,2} ?\\p{Sc}|",
+                  "(?:(?:US|CA|AU|NZ|HK|MX|NT|[ACRS]) ?\\$|[\\p{Sc}&&[^¢]]|",
                   "|(?iu:euros?|eur|usd|kr|zł|kč|fr|lei|rs|rp|руб|грн|лв)\\.?|Ft|TL|[円元원])"));
 
   private static final Pattern WITH_CURRENCY =
@@ -108,7 +108,7 @@ final class Notation {
   }
 
   private @Nullable BigDecimal amountOf(String name, String text, String plain) {
-    if (plain.length() > MOST_CHARS) {
+    if (plain.length() > MOST_CHARS || plain.contains("¢")) {
       return null;
     }
     BigDecimal byPoint = read(WITH_POINT.matcher(plain));

@@ -3,6 +3,7 @@ package org.nearwatch.cli.user;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,8 +52,14 @@ final class ReplacingImport extends Import {
    */
   @Override
   int run(Path file) throws IOException, InterruptedException {
+    List<Path> known = options.ledger == null ? List.of() : LoadLedger.filesIn(options.ledger);
     if (!isPipe(file) || needsWholeFile() || options.source != null) {
       claim();
+    }
+    if (options.ledger != null && LoadLedger.hasNewLoad(options.ledger, known)) {
+      throw new IOException(
+          "another load began while this one waited for the cluster, so nothing was sent; load the"
+              + " newest export again");
     }
     return super.run(file);
   }
@@ -99,16 +106,19 @@ final class ReplacingImport extends Import {
   }
 
   @Override
+  public boolean isWithdrawal(Rows.Row row) throws InterruptedException {
+    return today.hasExpired(row);
+  }
+
+  @Override
   void send(Rows.Row row) throws IOException, InterruptedException {
     String id = row.id();
     if (id == null) {
       refuse(rows, row, NEEDS_ID);
       return;
-    } else if (plan == null) {
-      today.add(id, row);
     }
     boolean hasExpired = today.hasExpired(row);
-    if (hasExpired ? !today.isOver(id) : !today.isFirstRunning(id, row)) {
+    if (plan != null && (hasExpired ? !today.isOver(id) : !today.isFirstRunning(id, row))) {
       // Each load would put the one over the other, and so alert their subscribers again.
       refuse(
           rows,
@@ -121,6 +131,10 @@ final class ReplacingImport extends Import {
       reader
           .columns()
           .note("rows that expired before " + today.agreedTime() + " are withdrawn and not put");
+      if (plan == null) {
+        // A live feed may have a put of this id that is still reading its post.
+        outcomes.await();
+      }
       outcomes.addExpired(rows, row.line(), id, destination.withdraw(id));
     } else {
       outcomes.add(rows, row, puts.send(id, row.fields()));

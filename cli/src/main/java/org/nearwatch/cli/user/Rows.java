@@ -45,6 +45,21 @@ record Rows(ColumnMapping columns, SyntaxMarks marks) {
     /** Comes once a pipe has shown that it is no live feed, and before the rest is read. */
     default void awaitWholeFile() throws InterruptedException {}
 
+    /** Whether the row's id and expiry are all that counts of it. */
+    default boolean isWithdrawal(Row row) throws InterruptedException {
+      return false;
+    }
+
+    /** Takes what can be read of a bad row. A sale often blanks the other values. */
+    default void takeBad(Row row, IllegalArgumentException cause)
+        throws IOException, InterruptedException {
+      if (row.id() != null && isWithdrawal(row)) {
+        accept(row);
+      } else {
+        reject(row.line(), row.id(), String.valueOf(cause.getMessage()));
+      }
+    }
+
     /** Comes before the first row, unless the rows are read as they come. */
     default void prepare(Checked file) throws IOException, InterruptedException {}
 

@@ -63,7 +63,7 @@ record Times(String name, String text, @Nullable Dates dates, @Nullable ZoneId z
               + "(?<a>\\d{1,4}|%s)%s(?<b>\\d\\d?|%1$s)%2$s(?<c>\\d{4}|\\d\\d?)[.日]?"
                   .formatted(MONTH, GAP)
               + "(?:(?:T|,? ++)(?<hour>\\d\\d?)(?<rest>:\\d\\d(?::\\d\\d(?:[.,]\\d{1,9})?)?)"
-              + " ?(?<half>[AP]M)?"
+              + " ?(?<half>[AP]M(?![A-Z]))?"
               + " ?(?:(?:GMT|UTC)?(?<offset>Z|[-+]\\d\\d(?::?\\d\\d)?)(?: ?[\\[(].*| [A-Z]{3,5})?"
               + "|(?<zone>[A-Z][\\w/-]++))?)?");
 

@@ -81,6 +81,9 @@ class ListingColumnsTest {
           'price':'80'                      | price               | name it as price:number
           'price':'79.90'                   | price:number        | {'price':79.90}
           'price':'80 to 90'                | price:number        | must be one amount
+          'price':'250 K€'                  | price:number        | must be one amount
+          'price':'5 M$'                    | price:number        | must be one amount
+          'price':'99¢'                     | price:number        | must be one amount
           'price':'on request'              | price:number        | 'attributes':{}
           'fee':{'amount':5,'currency':'€'} | fee                 | name it as fee.amount
           'fee':{'amount':'5'}              | fee.amount:number   | {'fee.amount':5}
@@ -198,6 +201,7 @@ class ListingColumnsTest {
           Thu, 31 Jan 2030 18:00:00 GMT           |        | '2030-01-31T18:00:00Z'
           Thu Jan 31 2030 18:00:00 GMT+0100 (CET) |        | '2030-01-31T18:00:00+01:00'
           2030-01-31 18:00 Asia/Tokyo |                    | '2030-01-31T18:00:00+09:00'
+          2030-01-31 18:00 America/New_York |              | '2030-01-31T18:00:00-05:00'
           2030-01-31 18:00 CET      | --zone=Europe/Berlin | '2030-01-31T18:00:00+01:00'
           2030-01-31 18:00 CST      | --zone=Europe/Berlin | only the short name
           1896112800                |                      | '2030-01-31T18:00:00Z'

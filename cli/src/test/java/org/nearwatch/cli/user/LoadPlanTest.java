@@ -4,8 +4,11 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nearwatch.testkit.KnownBug;
 
 /** A nightly load withdraws what was sold, and nothing else. An apostrophe is a double quote. */
 class LoadPlanTest {
@@ -299,6 +303,79 @@ class LoadPlanTest {
     site.canFence = false;
     assertThat(load(table(0, 1))).isZero();
     assertThat(site.err.toString()).contains("this load is not fenced");
+  }
+
+  @Test
+  void aCutShowsAlthoughRowsHaveMovedOrAFooterEndsTheFirstOfTwoTables() throws Exception {
+    String previous = loadFirst(table(0, 100));
+    assertThat(refusalOf(table(99, 100) + rows(ROW, 0, 84), previous)).contains("15 are the last");
+    String mixed =
+        IntStream.range(0, 85).mapToObj(n -> ROW.formatted(n * 37 % 100)).collect(joining());
+    assertThat(refusalOf(HEADER + mixed, previous)).contains("ended early");
+    assertThat(load(HEADER + mixed + rows(ROW, 100, 110), previous)).isZero();
+
+    String first = table(0, 85) + "(85 rows)\n";
+    assertThat(refusalOf(first, loadFirst(first + table(85, 100) + "(15 rows)\n")))
+        .contains("15 are the last");
+  }
+
+  @Test
+  void anExpiredRowNeedsNoOtherGoodValue() throws Exception {
+    String sold = "{'id':'n0','lat':null,'expires_at':'2020-01-01T00:00Z'}\n";
+    assertThat(load(sold + rows(OBJECT, 1, 2), loadFirst(rows(OBJECT, 0, 2)))).isZero();
+    assertThat(site.posts).containsOnlyKeys("n1");
+  }
+
+  @Test
+  void aLiveFeedEditsAndSellsWhatItHasListed() throws Exception {
+    String feed =
+        rows(OBJECT, 0, 2)
+            + rows(OBJECT, 0, 1).replace("car", "van")
+            + "{'id':'n1','expires_at':'2020-01-01T00:00Z'}\n";
+    var said = new PrintWriter(site.err);
+    var reader =
+        new Rows(
+            new ColumnMapping(WriteKind.PUT, List.of(), new Notation(), said), new SyntaxMarks());
+    var job = new ReplacingImport(site, reader, folder, new LoadOptions(), "feed", said, said);
+    reader.read(new ByteArrayInputStream(Files.readAllBytes(site.save(feed))), true, folder, job);
+    job.finish();
+    assertThat(site.posts.values())
+        .extracting(post -> post.path("text").asText())
+        .containsExactly("van");
+  }
+
+  @Test
+  void aLoadThatWaitsForItsClaimYieldsToALaterOneInItsLedger() throws Exception {
+    assertLaterLoadWins("--ledger=" + Files.createDirectory(folder.resolve("ledger")));
+  }
+
+  @Test
+  @KnownBug(
+      value = "with no ledger, the load that reaches the cluster last wins",
+      failsWith = "the later load's post")
+  void aLoadThatWaitsForItsClaimYieldsToALaterOneWithoutALedger() throws Exception {
+    assertLaterLoadWins();
+  }
+
+  private void assertLaterLoadWins(String... options) throws Exception {
+    site.duringNextClaim.set(
+        () -> assertDoesNotThrow(() -> load(table(0, 1).replace("car", "van"), options)));
+    var _ = load(table(0, 1), options);
+    assertThat(site.posts.toString()).as("the later load's post").contains("van");
+  }
+
+  @Test
+  @KnownBug(
+      value = "a ledger forgets withdrawals that a restore undoes",
+      failsWith = "the posts after a restore")
+  void aLoadWithdrawsWhatARestoreHasBroughtBack() throws Exception {
+    String ledger = "--ledger=" + Files.createDirectory(folder.resolve("ledger"));
+    assertThat(load(table(0, 2), ledger)).isZero();
+    var backup = Map.copyOf(site.posts);
+    assertThat(load(table(1, 2), ledger)).isZero();
+    site.posts.putAll(backup);
+    assertThat(load(table(1, 2), ledger)).isZero();
+    assertThat(site.posts).as("the posts after a restore").containsOnlyKeys("n1");
   }
 
   private static String table(int from, int to) {

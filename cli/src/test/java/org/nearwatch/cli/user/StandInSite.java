@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.client.Receipt;
@@ -32,6 +34,7 @@ final class StandInSite implements Destination {
   final StringWriter out = new StringWriter();
   final StringWriter err = new StringWriter();
   final List<String> sources = new ArrayList<>();
+  final AtomicReference<IntSupplier> duringNextClaim = new AtomicReference<>(() -> 0);
   boolean canFence = true;
   @Nullable Instant lifeEnd;
   Instant time = Instant.now();
@@ -127,6 +130,7 @@ final class StandInSite implements Destination {
 
   @Override
   public boolean claim(String source) {
+    var _ = duringNextClaim.getAndSet(() -> 0).getAsInt();
     sources.add(source);
     return canFence;
   }

@@ -37,6 +37,10 @@ class UnchangedListingsTest {
           1 | 'attributes':{'price':80}            | 'attributes':{'price':80.01}
           1 | 'attributes':{'price':80}            | 'attributes':{'price':'80'}
           1 | 'attributes':{'n':9007199254740992}  | 'attributes':{'n':9007199254740993}
+          0 | 'made':'2026-12-01 12:00:00+01'      | 'made':'2026-12-01 11:00:00+00'
+          0 | 'specs':'{\\'w\\':1,\\'h\\':2}'      | 'specs':'{\\'h\\':2,\\'w\\':1}'
+          0 | 'attributes':{'zip':'10115','a':'ë'} | 'attributes':{'zip':'10115.0','a':'e\\u0308'}
+          1 | 'attributes':{'zip':'10115.0'}       | 'attributes':{'zip':'10115'}
           1 | 'version':'1.1'                      | 'version':'1.10'
           1 | 'zip':'1067'                         | 'zip':'01067'
           1 | 'km':'80'                            | 'km':'80.000'
