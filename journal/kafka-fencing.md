@@ -20,6 +20,8 @@ The task also commits before it claims, so that one which cannot reach Kafka doe
 
 **Cost.** Two commits, and two calls for each partition, after a rebalance or a failed poll; about 60 bytes a record.
 
-**Tried** on two distributed workers, with four tasks and six partitions under load: freezes while idle, writing and claiming, a kill, a pause, a frozen broker, and a link that held all requests for 37 s across a restart of a task. Then all held requests were delivered, the offsets reset, and the topic made anew. The live posts equalled the topic after each of those three, with no dead letter.
+**Tried** on two distributed workers, with four tasks and six partitions under load: freezes while idle, writing and claiming, a kill, a pause, a frozen broker, and a link that held all requests for 37 s across a restart of a task. Then all held requests were delivered, the offsets reset, and the topic made anew. The live posts equalled the topic after each of those three, with no dead letter. That held once on 4.4.0, and once on 3.6.0 with a transformation that renames the topic. Without the commits, `LateWritersIT` fails for the worker that freezes while it claims.
+
+With `group.protocol=consumer` on 4.4.0 the posts were right after the faults, but tasks failed when a partition was revoked. The exception is in Connect's own metrics (`clearOffsets` changes an unmodifiable map), with no frame of the sink.
 
 **Left as it is.** While the store is full, tombstones behind the present poll wait. Reading ahead would need offsets kept by hand, and memory for all the posts that were passed over.
