@@ -30,7 +30,7 @@ class SyncedFilesTest {
     Path keys = dir.resolve("new/keys");
     List<Path> synced = syncedBy(() -> KeyMaker.make(keys, List.of("localhost")));
     try (Stream<Path> files = Files.list(keys)) {
-      assertThat(files).hasSize(10).isSubsetOf(synced);
+      assertThat(files).hasSize(11).isSubsetOf(synced);
     }
     assertThat(synced).contains(dir).endsWith(keys, dir.resolve("new"));
   }
