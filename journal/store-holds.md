@@ -24,3 +24,8 @@ Hashing the records too would make each removal read its record. The feed's chec
 
 Copies note it after the first tick of each second of the log's clock, and after their last. So busy and idle copies both have positions in common, and nobody has to agree on any.
 The odd copy is not replaced by itself: a wrong copy that has been fetched once would outvote the right one. Of two that differ, neither answers. A node that restarts may answer for the second until it has compared again.
+
+## A stale node, still open
+
+After two log disks have been rolled back, a store node that cannot reach the new log answers from the lost history (`PartedHistoryTest`). Nothing has been tried. A lease would also stop every read while the log is merely down.
+The likely fix is for each asker to send its runs when a link opens and when they change. A copy then refuses if it lacks the run that the asker has at the copy's position.
