@@ -54,13 +54,14 @@ class LateFeedTest {
         if (streams.get(i).isBehind(owed)) {
           assertThat(cluster.gateway(gateways.get(i)).view().problems())
               .as("%s at a delay of %d ms", gateways.get(i).name(), delay)
-              .anyMatch(problem -> !problem.contains("its clock is over 1 s"));
+              .anyMatch(problem -> !Recovery.isOfAClock(problem));
         }
       }
     }
 
     assertThat(streams).allMatch(stream -> stream.isBehind(ends.getFirst()));
     delay(cluster, from, to, 0);
+    simulation.recovery.awaitHealthButFor(Recovery::isOfAClock);
     cluster.all().forEach(node -> cluster.machine(node).setWallClockRight());
     simulation.recovery.awaitHealth();
   }
@@ -82,7 +83,7 @@ class LateFeedTest {
         for (NodeSpec node : cluster.all(Role.GATEWAY)) {
           assertThat(cluster.gateway(node).view().problems())
               .as("second %d", second)
-              .allMatch(problem -> problem.contains("its clock is over 1 s"));
+              .allMatch(Recovery::isOfAClock);
         }
       }
     }
@@ -91,7 +92,7 @@ class LateFeedTest {
     assertThat(simulation.trace.counts()).containsKeys("plan: SplitGroup", "plan: MergeGroups");
   }
 
-  private static void jumpClocks(Cluster cluster, Dice dice) {
+  static void jumpClocks(Cluster cluster, Dice dice) {
     for (NodeSpec node : cluster.all()) {
       cluster.machine(node).jumpWallClock((long) dice.of(-1, 1) * dice.of(300, 9000, 86_400_000));
     }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.nearwatch.core.cluster.NodeSpec;
@@ -48,8 +49,17 @@ final class Recovery {
 
   /** Waits until every gateway calls the cluster healthy, and every copy has its checkpoint. */
   void awaitHealth() {
+    awaitHealthButFor(_ -> false);
+  }
+
+  /** The same, though some problems stay. */
+  void awaitHealthButFor(Predicate<String> excused) {
     cluster.world.runFor(NEWS_MILLIS);
-    await(THE_CLUSTER_HEALS, HEAL_MILLIS - NEWS_MILLIS, this::ailments);
+    await(THE_CLUSTER_HEALS, HEAL_MILLIS - NEWS_MILLIS, () -> ailments(excused));
+  }
+
+  static boolean isOfAClock(String problem) {
+    return problem.contains("its clock is over 1 s");
   }
 
   /** Every stream, and a read of every subscription at every gateway, reaches the feed's end. */
@@ -160,11 +170,12 @@ final class Recovery {
     return plan.groups().containsKey(id) && plan.groups().get(id).holder(matcher.name()) != null;
   }
 
-  private List<String> ailments() {
+  private List<String> ailments(Predicate<String> excused) {
     List<String> found = new ArrayList<>();
     for (NodeSpec node : cluster.all(Role.GATEWAY)) {
       found.addAll(cluster.gateway(node).view().problems());
     }
+    found.removeIf(excused);
     if (!found.isEmpty()) {
       return found;
     }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.log.Samples;
@@ -38,8 +40,9 @@ class ReturningWitnessTest {
     assertThatThrownBy(() -> run.runFor(10_000)).hasMessageContaining("lost acknowledged writes");
   }
 
-  @Test
-  void aLeapByAClockThatIsSetBackLandsPastWhatRunningNodesHaveSeen() {
+  @ParameterizedTest(name = "on every node: {0}")
+  @ValueSource(booleans = {false, true})
+  void aLeapByAClockThatIsSetBackLandsPastWhatRunningNodesHaveSeen(boolean everywhere) {
     run.write(20);
     run.watch();
     Histories.Image old = run.imageOfLog();
@@ -49,10 +52,15 @@ class ReturningWitnessTest {
     run.write(20);
 
     run.goBack(old, logs);
-    cluster.all().forEach(node -> cluster.machine(node).jumpWallClock(-HOUR_MILLIS));
+    List<NodeSpec> slow = everywhere ? cluster.all() : logs;
+    slow.forEach(node -> cluster.machine(node).jumpWallClock(-HOUR_MILLIS));
     logs.forEach(cluster::start);
     run.runFor(3000);
     run.forceOn();
+    if (!everywhere) {
+      // A cluster whose clocks differ is not healthy.
+      slow.forEach(node -> cluster.machine(node).setWallClockRight());
+    }
 
     run.audit();
   }

@@ -77,8 +77,7 @@ final class Simulation {
       calm();
     }
     for (int storms = dice.of(1, 1, 2); storms > 0; storms--) {
-      faults.begin();
-      storm("storm");
+      storm();
       calm();
     }
     if (dice.oneIn(3)) {
@@ -110,6 +109,12 @@ final class Simulation {
     }
   }
 
+  /** Faults for some seconds, which are undone at the end. */
+  void storm() {
+    faults.begin();
+    storm("storm");
+  }
+
   private void storm(String name) {
     int millis = dice.between(3000, faults.longestStormMillis());
     trace.note(name, millis);
@@ -132,11 +137,15 @@ final class Simulation {
     }
   }
 
+  void steadyUsers() {
+    operator.setRestless(false);
+    watchers.forEach(watcher -> watcher.setFickle(false));
+  }
+
   /** Leaves the cluster alone under its load, and holds it to all that it then owes. */
   void calm() {
     trace.note("calm", feed.end());
-    operator.setRestless(false);
-    watchers.forEach(watcher -> watcher.setFickle(false));
+    steadyUsers();
     recovery.awaitHealth();
     trace.note("healthy", feed.end());
     recovery.checkFresh();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -44,6 +45,38 @@ class WrongClocksTest {
         .contains(hours < 0 ? "behind that of most hosts" : "ahead of that of most hosts");
     wrong.forEach(node -> cluster.machine(node).setWallClockRight());
     bazaar.heal();
+  }
+
+  /** The seeds excuse an early expiry once any two hosts' clocks have been ahead. */
+  @Test
+  void aPostLivesItsTimeThoughAlmostHalfOfTheHostsAreAhead() {
+    List<String> hosts =
+        Stream.concat(cluster.all(Role.STORE).stream(), cluster.all().stream())
+            .map(NodeSpec::host)
+            .distinct()
+            .toList();
+    List<String> ahead = hosts.subList(0, (hosts.size() - 1) / 2);
+    cluster.all().stream()
+        .filter(node -> ahead.contains(node.host()))
+        .forEach(node -> cluster.machine(node).jumpWallClock(HOUR_MILLIS));
+
+    assertLivesItsTime(1);
+  }
+
+  /** The seeds set all clocks right when a storm ends. */
+  @ParameterizedTest
+  @CsvSource({"PLAIN,1", "PLAIN,2", "STORE,1", "STORE,2"})
+  void aClusterRecoversFromAStormThoughNoClockIsRight(Offering offering, long seed) {
+    Simulation simulation = new Simulation(seed, offering);
+    simulation.calm();
+    simulation.storm();
+    simulation.steadyUsers();
+
+    LateFeedTest.jumpClocks(simulation.cluster, new Dice(simulation.world.random().split()));
+
+    simulation.recovery.awaitHealthButFor(Recovery::isOfAClock);
+    simulation.recovery.checkFresh();
+    simulation.recovery.auditLogs();
   }
 
   @Test
