@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.nearwatch.testkit.KnownBug;
 
 /** Which differences between two exports are edits. An apostrophe stands for a double quote. */
 class UnchangedListingsTest {
@@ -53,6 +54,17 @@ class UnchangedListingsTest {
   void onlyAnotherMeaningIsAnEdit(int edits, String monday, String tuesday) throws Exception {
     String row = "{'id':'a','lat':1,'lon':2,'title':'Desk',%s}";
     assertThat(alerts(row.formatted(monday), row.formatted(tuesday))).hasSize(edits);
+  }
+
+  @Test
+  @KnownBug(
+      value = "a cell that drops a last zero may be a version, and so is an edit",
+      failsWith = "the alerts for an area")
+  void anAreaThatDropsItsLastZeroIsNoEdit() throws Exception {
+    String table = "id,lat,lon,text,area\na,1,2,Flat,%s\n";
+    assertThat(alerts(table.formatted("72.50"), table.formatted("72.5")))
+        .as("the alerts for an area")
+        .isEmpty();
   }
 
   @Test
