@@ -31,6 +31,9 @@ public final class PlanFollower {
   /** Many followers can make a whole plan slow to arrive, and redialling would add to that. */
   private static final long LONGEST_PATIENCE_MILLIS = 4000;
 
+  /** A stream of changes can wait twice as long for the plan, and still be within the 2 s. */
+  private static final long MOST_LAG_MILLIS = 400;
+
   private static final PlanProtocol.Reply[] REPLIES = PlanProtocol.Reply.values();
 
   private final Env env;
@@ -45,6 +48,10 @@ public final class PlanFollower {
   private @Nullable ClusterKey cluster;
   private int checksum;
   private long confirmedAt;
+
+  /** A log node that has not come this far lags. */
+  private long expectedEnd;
+
   private int confirmedChecksum;
   private @Nullable FeedCheck check;
   private BooleanSupplier cutOff = () -> false;
@@ -93,6 +100,11 @@ public final class PlanFollower {
    */
   public void onHistory(Consumer<History> next) {
     historyListener = next;
+  }
+
+  /** Notes where the leader says that the feed ends, to leave a log node that is late there. */
+  public void committed(long position) {
+    loop.schedule(MOST_LAG_MILLIS, () -> expectedEnd = position);
   }
 
   /** Whether the present link has told the history. A new one may lead to a rolled-back log. */
@@ -209,7 +221,12 @@ public final class PlanFollower {
   private void readSame(List<Losses.Gap> gaps, WireReader in) {
     requireSameCluster(in.bytes());
     long version = in.varlong();
-    if (!startsOver(gaps) && version == plan.version() && isKnown() && agrees(in.i32())) {
+    if (startsOver(gaps)) {
+      return;
+    }
+    if (version < plan.version()) {
+      leaveIfLate(plan.position() - 1);
+    } else if (version == plan.version() && isKnown() && agrees(in.i32())) {
       long feedEnd = in.varlong();
       int feedChecksum = in.i32();
       // The end of the feed is taken only from a log node that it can be checked against.
@@ -222,6 +239,13 @@ public final class PlanFollower {
         confirmedRuns = runs;
         historyListener.accept(new History(runs, gaps, feedEnd));
       }
+      leaveIfLate(feedEnd);
+    }
+  }
+
+  private void leaveIfLate(long itsEnd) {
+    if (itsEnd < expectedEnd && !relayed) {
+      link.redial();
     }
   }
 

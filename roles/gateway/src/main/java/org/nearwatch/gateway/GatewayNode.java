@@ -573,6 +573,7 @@ public final class GatewayNode implements Node {
         position -> {
           if (position != FeedWriter.NO_ANSWER) {
             delivery.committed(position);
+            plans.committed(position);
             streamers.forEach(streamer -> streamer.feedEnded(position, askedAtMillis));
           }
           done.accept(position);

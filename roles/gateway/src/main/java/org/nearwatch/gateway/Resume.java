@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Resume(long position, long knownAt, @Nullable String run) {
   /** Names this version of a run, and keeps it from looking like a command's option. */
-  static final String PREFIX = "r";
+  public static final String PREFIX = "r";
 
   private static final Pattern RUN = Pattern.compile(PREFIX + "[\\w-]{" + Wrap.CHARS + "}");
 

@@ -31,6 +31,7 @@ public final class Streamer {
   private final Supplier<DeliveryClient> newClient;
   private final ChangeClient changes;
   private DeliveryClient client;
+  private int level;
   private volatile long served;
   private volatile int lingerMillis;
   private volatile Map<String, Long> counts = Map.of();
@@ -86,6 +87,11 @@ public final class Streamer {
         () -> sink.refused(GatewayNode.NO_LEADER + "; after needs none"));
   }
 
+  /** The format level of the plan that it last heard. */
+  public int level() {
+    return level;
+  }
+
   /** Notes for what share of its time this thread has lately had work, from 0 to 1. */
   public void wasBusy(double share) {
     client.loopWasBusy(share);
@@ -98,7 +104,7 @@ public final class Streamer {
 
   /** The position through which it has shown its results, to every reader that keeps up. */
   long served() {
-    return served;
+    return Math.min(served, changes.served());
   }
 
   Map<String, Long> counts() {
@@ -108,6 +114,7 @@ public final class Streamer {
   void follow(Plan plan) {
     loop.execute(
         () -> {
+          level = plan.level();
           client.follow(plan);
           changes.follow(plan);
         });
@@ -122,6 +129,7 @@ public final class Streamer {
         () -> {
           long ageMillis = nodeLoop.nowMillis() - askedAtMillis;
           client.feedEnded(position, loop.nowMillis() - ageMillis);
+          changes.feedEnded(position);
         });
   }
 

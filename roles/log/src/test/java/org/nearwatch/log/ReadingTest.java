@@ -109,6 +109,21 @@ class ReadingTest {
     assertThat(plans).extracting(Plan::version).isSorted().doesNotHaveDuplicates().endsWith(3L);
   }
 
+  @Test
+  void aPlanFollowerKeepsUpWhileEachNodeInTurnFallsBehindButIsNeverSilent() {
+    PlanFollower follows = new PlanFollower(client, log.addresses(), _ -> {});
+    Address self = new Address("client", 1);
+    for (Address late : log.addresses()) {
+      for (int lagMillis = 300; lagMillis <= 3000; lagMillis += 300) {
+        world.network().delayOneWay(late, self, lagMillis);
+        long end = log.append(posts(late.host() + "-" + lagMillis, 1)).getFirst().position();
+        follows.committed(end);
+        world.await("word that the plan is complete", 1500, () -> follows.completeThrough() >= end);
+      }
+      world.network().delayOneWay(late, self, 0);
+    }
+  }
+
   /** Holds no ticks: it serves only readers that stand where it does. */
   private static final class Relay implements TickSource, FeedReader.Listener {
     private final FeedServer server;

@@ -38,6 +38,8 @@ public final class ChangeClient {
   private final List<ChangeStream> streams = new ArrayList<>();
   private Plan plan = Plan.EMPTY;
   private long planCompleteThrough;
+  private long feedEnd;
+  private volatile long served = Long.MAX_VALUE;
   private LongPredicate rest = _ -> false;
 
   /**
@@ -63,6 +65,16 @@ public final class ChangeClient {
   /** The plan that it last heard has every change up to this position. */
   public void planIsComplete(long through) {
     planCompleteThrough = through;
+  }
+
+  /** The log has just said that the feed ends here. */
+  public void feedEnded(long position) {
+    feedEnd = position;
+  }
+
+  /** The position through which no reader is owed a progress. Safe on any thread. */
+  public long served() {
+    return served;
   }
 
   /** Takes the directory that the thread's watches go by. */
@@ -113,6 +125,10 @@ public final class ChangeClient {
     return planCompleteThrough;
   }
 
+  long feedEnd() {
+    return feedEnd;
+  }
+
   boolean feedRestsAt(long position) {
     return rest.test(position);
   }
@@ -136,5 +152,6 @@ public final class ChangeClient {
       matchers.review(plan.groups().keySet(), ChangeProtocol.newest(aims));
     }
     List.copyOf(streams).forEach(ChangeStream::review);
+    served = streams.stream().mapToLong(ChangeStream::served).min().orElse(Long.MAX_VALUE);
   }
 }

@@ -61,6 +61,7 @@ public final class ChangeStream {
   private final Part part;
   private final int everyMillis;
   private final ChangeSink sink;
+  private final Excuses excuses;
 
   /** By group, for all of the plan's. */
   private final Map<Integer, Lap> laps = new LinkedHashMap<>();
@@ -110,6 +111,7 @@ public final class ChangeStream {
     this.part = part;
     this.everyMillis = everyMillis;
     this.sink = sink;
+    excuses = new Excuses(client::feedEnd);
     List<Losses.Gap> gaps = plan.losses().gaps();
     floor = Math.max(after, gaps.isEmpty() ? 0 : gaps.getLast().before());
     // In a lost history, a post of any age may have been pushed out unseen, and now be back.
@@ -135,6 +137,11 @@ public final class ChangeStream {
 
   private static long rough(long position) {
     return position - Math.floorMod(position - ROUGH_REMAINDER, ROUGH_STEP);
+  }
+
+  /** The position through which the reader has had a progress, or is itself why it has not. */
+  long served() {
+    return Math.max(settled, excuses.through());
   }
 
   long aim() {
@@ -187,6 +194,12 @@ public final class ChangeStream {
 
   /** Tries the blocked laps again, and starts the next round if it is time. */
   void review() {
+    if (unread >= client.window()) {
+      excuses.readerIsBehind();
+    }
+    if (reached && loop.nowMillis() - aimedAtMillis < everyMillis) {
+      excuses.excuse(matchers.commonMark(laps.keySet()));
+    }
     blocked.reversed().forEach(due::addFirst);
     blocked.clear();
     pump();
@@ -258,6 +271,7 @@ public final class ChangeStream {
       due.forEach(lap -> lap.refusers.clear());
       aim = mark;
       reached = false;
+      excuses.roundBegins();
       aimedAtMillis = loop.nowMillis();
       answeredAtMillis = aimedAtMillis;
     }
@@ -326,6 +340,7 @@ public final class ChangeStream {
   private void take(Lap lap, Page page) {
     answeredAtMillis = loop.nowMillis();
     lap.advance(part, page);
+    excuses.pageCame(/* farBehind= */ page.cold());
     if (page.cold()) {
       cutShortAtMillis = Math.min(cutShortAtMillis, answeredAtMillis + COLD_MILLIS);
     }

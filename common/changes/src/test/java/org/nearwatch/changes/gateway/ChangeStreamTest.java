@@ -134,6 +134,37 @@ class ChangeStreamTest {
     rig.awaitProgress(rig.end);
   }
 
+  @Test
+  void aStreamThatWaitsForThePlanCountsAsLate() throws RejectedException {
+    Rig rig = small();
+    assertThat(rig.worstLagMillisIn(10_000)).isLessThan(1000);
+
+    rig.planLagTicks = 1500 / Rig.TICK_MILLIS;
+    assertThat(rig.worstLagMillisIn(10_000)).isGreaterThan(2000);
+
+    rig.planLagTicks = 0;
+    rig.awaitProgress(rig.end);
+    assertThat(rig.worstLagMillisIn(10_000)).isLessThan(1000);
+  }
+
+  @Test
+  void aStreamThatMergesChangesDoesNotCountAsLate() throws RejectedException {
+    Rig rig = small();
+    rig.stream.close();
+    rig.open(20_000);
+
+    assertThat(rig.worstLagMillisIn(50_000)).isLessThan(1000);
+  }
+
+  @Test
+  void aSlowReadersStreamDoesNotCountAsLate() throws RejectedException {
+    Rig rig = slow(HALF_A_SECOND_OF_HISTORY);
+    assertThat(rig.worstLagMillisIn(20_000)).isLessThan(1000);
+
+    rig.pageMillis = 0;
+    assertThat(rig.worstLagMillisIn(5000)).isLessThan(1000);
+  }
+
   /** Positions never fall, so a copy that was left behind could never show a change again. */
   @Test
   void aCopyThatStaysLateAfterAStallIsWaitedFor() throws RejectedException {

@@ -55,6 +55,9 @@ final class Rig implements ChangeSink {
   /** How long the reader takes for a page. */
   int pageMillis;
 
+  /** How far the log node that tells the plan is behind. */
+  int planLagTicks;
+
   long end = 1;
   ChangeStream stream;
   CopyDirectory directory;
@@ -169,7 +172,8 @@ final class Rig implements ChangeSink {
       records.put(end, Records.post(100_000_000 - 1000 * posts.size(), 0, WORD, new byte[2000]));
     }
     matchers.forEach(Matcher::follow);
-    client.planIsComplete(end);
+    client.planIsComplete(end - planLagTicks);
+    client.feedEnded(end);
     world.after(TICK_MILLIS, this::tick);
   }
 
@@ -178,6 +182,16 @@ final class Rig implements ChangeSink {
         "a progress at " + position,
         120_000,
         () -> !progress.isEmpty() && progress.getLast() >= position);
+  }
+
+  /** The most, within a time, that the stream counts as behind for the cluster's own reasons. */
+  long worstLagMillisIn(long millis) {
+    long worst = 0;
+    for (long left = millis; left > 0; left -= TICK_MILLIS) {
+      world.runFor(TICK_MILLIS);
+      worst = Math.max(worst, end - client.served());
+    }
+    return worst * TICK_MILLIS;
   }
 
   /** How many progress events come within a time. */

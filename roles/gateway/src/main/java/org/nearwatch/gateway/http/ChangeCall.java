@@ -8,7 +8,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import java.util.ArrayDeque;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +26,6 @@ import org.nearwatch.gateway.access.Right;
 import org.nearwatch.gateway.json.ChangeEvents;
 import org.nearwatch.gateway.json.Events;
 import org.nearwatch.gateway.json.JsonOut;
-import org.nearwatch.gateway.json.Limits;
 
 /**
  * One stream of all changes, on its connection's event loop. It renders pages one at a time, and
@@ -48,7 +47,7 @@ final class ChangeCall implements ChangeSink {
   /** Between a gateway's questions to a log that has no leader. */
   private static final long ASK_AGAIN_MILLIS = 100;
 
-  private record Item(long position, Consumer<JsonOut> render) {}
+  private record Item(long position, BiConsumer<JsonOut, @Nullable String> render) {}
 
   private final Shared shared;
   private final Exchange exchange;
@@ -56,6 +55,7 @@ final class ChangeCall implements ChangeSink {
   private final Channel channel;
   private final Seal seal;
   private final HistoryGuard history;
+  private final boolean forEventSource;
 
   private @Nullable ChangeStream stream;
 
@@ -71,18 +71,16 @@ final class ChangeCall implements ChangeSink {
     channel = exchange.channel();
     seal = shared.node().seal();
     history = shared.node().history();
+    forEventSource = exchange.isForEventSource();
   }
 
   static void start(Shared shared, Exchange exchange, Caller caller, Query query) {
-    long first = query.number("after", 0, Limits.POSITION, GatewayNode.NEWEST);
-    // An EventSource comes back with its first URL, and says in the header how far it got.
-    long resumed = ReadCalls.lastEventId(exchange, query);
-    long after = resumed == GatewayNode.NEWEST ? first : resumed;
+    Resume resume = Bookmark.of(exchange, query);
+    long after = resume.position();
     Part part = part(query.text("part"));
     int everyMillis = (int) query.number("every_ms", 0, SLOWEST_EVERY_MILLIS, EVERY_MILLIS);
     var call = new ChangeCall(shared, exchange, caller);
     StreamThread thread = shared.threadOf(call.channel);
-    var resume = new Resume(after, 0, query.text("run"));
     // Not from inside the decoder, which a stream takes out of the pipeline.
     exchange.onEventLoop(
         () ->
@@ -127,12 +125,26 @@ final class ChangeCall implements ChangeSink {
     long resumeAfter = requireNonNull(stream).known();
     send(
         new Item(
-            page.position(), out -> events.render(out, page, resumeAfter, history.run(), seal)));
+            page.position(),
+            (out, run) ->
+                events.render(out, page, resumeAfter, run, bookmark(resumeAfter, run), seal)));
   }
 
   @Override
   public void progress(long position) {
-    send(new Item(position, out -> Events.progress(out, position, history.run())));
+    send(
+        new Item(
+            position,
+            (out, run) -> {
+              Events.progress(out, position, run);
+              out.raw(bookmark(position, run));
+            }));
+  }
+
+  private byte[] bookmark(long position, @Nullable String run) {
+    boolean isWanted =
+        forEventSource && shared.threadOf(channel).streamer().level() >= Bookmark.LEVEL;
+    return (isWanted && run != null ? Bookmark.block(position, run) : "").getBytes(UTF_8);
   }
 
   @Override
@@ -167,7 +179,7 @@ final class ChangeCall implements ChangeSink {
     }
     JsonOut out = SCRATCH.get().clear();
     try {
-      unwritten.getFirst().render().accept(out);
+      unwritten.getFirst().render().accept(out, history.run());
     } catch (RuntimeException e) {
       // Nothing may follow a page that is lost, least of all a progress.
       channel.pipeline().fireExceptionCaught(e);

@@ -295,9 +295,12 @@ final class Exchange {
     }
   }
 
-  /** Whether this is the stream that a browser may be reading. */
+  /** Whether an EventSource may be reading. Other programs that follow all changes get statuses. */
   boolean isForEventSource() {
-    return endpoint == Endpoint.EVENTS;
+    return endpoint == Endpoint.EVENTS
+        || (endpoint == Endpoint.CHANGES
+            && (request.headers().contains("accept", "text/event-stream", /* ignoreCase= */ true)
+                || request.headers().contains("last-event-id")));
   }
 
   /** Tells an EventSource when to return, so that a crowd does not return at once. */

@@ -26,8 +26,11 @@ public final class ChangeEvents {
   /**
    * The events' id is {@code resumeAfter}, since a client comes back with the last that it saw. The
    * first also has the run that goes with that.
+   *
+   * @param bookmark follows each event
    */
-  public void render(JsonOut out, Page page, long resumeAfter, @Nullable String run, Seal seal) {
+  public void render(
+      JsonOut out, Page page, long resumeAfter, @Nullable String run, byte[] bookmark, Seal seal) {
     int start = out.size();
     byte[] head =
         new JsonOut()
@@ -58,6 +61,7 @@ public final class ChangeEvents {
                 .raw('"');
           }
           Events.close(out, first ? run : null);
+          out.raw(bookmark);
         });
   }
 }

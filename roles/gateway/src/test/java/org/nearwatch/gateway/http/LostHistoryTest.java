@@ -116,6 +116,54 @@ class LostHistoryTest {
   }
 
   @Test
+  void anEventSourceOnChangesComesBackWithItsLatestRun() throws IOException {
+    cluster.raiseLevel();
+    String url =
+        "/v1/changes?after=0&run=" + client.get(SUBSCRIPTIONS + shared).header(Exchange.RUN);
+    cluster.restartLog(0);
+    String lastId = lastIdOfEventSource(url, client.postAt(3, "bike after an election"));
+    client.postAt(2, "new bike");
+
+    try (var stream = client.stream("GET", url, "", "Last-Event-ID", lastId)) {
+      assertThat(texts(stream.next("change").get("added"))).containsExactly("new bike");
+    }
+  }
+
+  @Test
+  void anEventSourceFromALostHistoryGetsEveryMatchThoughItsUrlHasNoRun() throws IOException {
+    usePositionsAgain();
+
+    try (var stream =
+        client.stream("GET", "/v1/changes", "", "Last-Event-ID", lostAt + "." + lostRun)) {
+      assertThat(texts(stream.next("change").get("added"))).contains("bike of both");
+    }
+  }
+
+  @Test
+  void anEventSourceOnChangesIsToldToReturnWhereAProgramGets503() throws IOException {
+    cluster.setLogPaused(true);
+
+    client.get("/v1/changes").expect(503);
+    assertThat(client.rawAnswer("GET /v1/changes HTTP/1.0\r\nAccept: text/event-stream\r\n\r\n"))
+        .contains(" 200 OK")
+        .containsPattern("\nretry: [0-9]+\n\n");
+  }
+
+  /** The id that it would come back with, once the feed has come to rest at a position. */
+  private String lastIdOfEventSource(String url, long position) throws IOException {
+    try (var stream = client.stream("GET", url, "", "Accept", "text/event-stream")) {
+      while (stream.next("progress").get("position").asLong() < position) {}
+      return stream
+          .lines()
+          .lines()
+          .takeWhile(line -> !line.startsWith("event:"))
+          .filter(line -> line.startsWith("id: "))
+          .reduce("id: " + position, (_, later) -> later)
+          .substring("id: ".length());
+    }
+  }
+
+  @Test
   void aClientThatSendsNoRunIsCaughtWhileItsPositionIsPastTheEnd() throws IOException {
     try (var changes = client.stream("GET", "/v1/changes?after=" + lostAt, "");
         var watch = watch(client, shared, ",\"known_at\":" + lostAt)) {
