@@ -134,9 +134,6 @@ class RemovalsTest {
 
   /** No result is short. Each removal moves a spare up, whose body takes 900 ms to fetch. */
   @Test
-  @KnownBug(
-      value = "a stream gets no progress for as long as the waits of its results overlap",
-      failsWith = "[progress after 10 s]")
   void briefWaitsThatOverlapDoNotPutProgressOffForEver() {
     List<SubscriptionKey> keys = new ArrayList<>(List.of(rig.subscribe(1, 1)));
     for (int word = 0; word < 49; word++) {
@@ -170,6 +167,34 @@ class RemovalsTest {
     rig.traffic = () -> {};
     rig.awaitFresh(sink, 2000);
     assertThat(progress).as("progress after 10 s").isGreaterThanOrEqualTo(goal);
+  }
+
+  /** In each tick one more result loses its match and its spare. */
+  @Test
+  @KnownBug(
+      value = "a stream gets no progress for as long as one of its results or another is short",
+      failsWith = "[progress after 3 s]")
+  void briefWaitsForFillsThatOverlapDoNotPutProgressOffForEver() {
+    List<SubscriptionKey> keys = new ArrayList<>();
+    List<Long> held = new ArrayList<>();
+    for (int word = 0; word < 400; word++) {
+      keys.add(feed.subscribe(0, LON, "x" + word, 1));
+      held.add(feed.post(1000, LON, "x" + word, 0));
+      held.add(feed.post(2000, LON, "x" + word, 0));
+    }
+    CheckedSink sink = fresh(rig.watch(keys));
+    rig.traffic =
+        () -> {
+          feed.remove(held.removeFirst());
+          feed.remove(held.removeFirst());
+        };
+    rig.world.runFor(500);
+    long goal = feed.position();
+
+    rig.world.runFor(3000);
+
+    assertThat(keys).filteredOn(feed::isShort).hasSizeBetween(1, 20);
+    assertThat(sink.progress).as("progress after 3 s").isGreaterThanOrEqualTo(goal);
   }
 
   /** Spares move up a little faster than the link's 32 fetches can get their bodies. */

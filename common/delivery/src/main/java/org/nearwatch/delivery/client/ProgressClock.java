@@ -47,7 +47,11 @@ final class ProgressClock {
   }
 
   boolean isOverdue(long nowMillis) {
-    return nowMillis - dueMillis >= OVERDUE_MILLIS;
+    return overdueMillis(nowMillis) >= OVERDUE_MILLIS;
+  }
+
+  long overdueMillis(long nowMillis) {
+    return nowMillis - dueMillis;
   }
 
   /**
@@ -56,7 +60,7 @@ final class ProgressClock {
    * waited.
    */
   int leastStride(long nowMillis) {
-    long periods = (nowMillis - dueMillis) / Watching.PROGRESS_MILLIS;
+    long periods = overdueMillis(nowMillis) / Watching.PROGRESS_MILLIS;
     return Integer.highestOneBit(Math.clamp(periods, 1, Tick.LONGEST_STRIDE / 2));
   }
 

@@ -11,6 +11,9 @@ final class Unanswered {
   /** For a copy that is in step to get a request and answer it, even on a busy machine. */
   private static final int PATIENCE_MILLIS = 200;
 
+  /** The other results stand still meanwhile, and must keep within the 2 s. */
+  private static final int LONGEST_PATIENCE_MILLIS = 1300;
+
   /** How many are exact through each position, or null if there are none. */
   private @Nullable Long2IntAVLTreeMap counts;
 
@@ -37,11 +40,15 @@ final class Unanswered {
     return counts == null ? Long.MAX_VALUE : counts.firstLongKey();
   }
 
-  /** Until when to expect the answers of those that are furthest behind, from the first call on. */
-  long awaitUntilMillis(long nowMillis) {
+  /**
+   * Until when to expect the answers of those that are furthest behind, from the first call on.
+   * Waits that overlap would put progress off for ever, so it is as patient as that is overdue.
+   */
+  long awaitUntilMillis(long nowMillis, long overdueMillis) {
     if (awaitedThrough != exactThrough()) {
       awaitedThrough = exactThrough();
-      awaitedUntilMillis = nowMillis + PATIENCE_MILLIS;
+      awaitedUntilMillis =
+          nowMillis + Math.clamp(overdueMillis, PATIENCE_MILLIS, LONGEST_PATIENCE_MILLIS);
     }
     return awaitedUntilMillis;
   }

@@ -379,7 +379,7 @@ public final class WatchStream {
     if (unanswered.exactThrough() >= position || !progress.isOverdue(now)) {
       return false;
     }
-    long until = unanswered.awaitUntilMillis(now);
+    long until = unanswered.awaitUntilMillis(now, progress.overdueMillis(now));
     if (now < until) {
       alarm.set(until);
     }
