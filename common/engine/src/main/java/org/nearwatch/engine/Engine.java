@@ -117,12 +117,13 @@ public final class Engine {
         post++;
       }
       lastPosition = batch.tickEnd(tick);
-      judge.reaches.tickEnd = lastPosition;
+      judge.reaches.beginTick(lastPosition);
       applyChanges(batch, picks, firstChange, change);
       if (batch.hasRemoves()) {
         push(batch, picks, firstPost, post, Records.REMOVE);
       }
       push(batch, picks, firstPost, post, Records.POST);
+      judge.reaches.dateReturns(store.subscriptions, batch, picks, firstPost, post);
     }
   }
 

@@ -6,8 +6,8 @@ package org.nearwatch.engine;
  * @param post its position
  * @param entered its own position if it entered the result in its own tick, and otherwise the end
  *     of the tick in which it last did. It may be later than the truth, but never earlier
- * @param waited whether it entered when a fill ended a wait, so that it may have belonged there
- *     since it was posted
+ * @param waited whether it entered when a fill ended a wait, or came back within a tick, so that it
+ *     may have been there when it was posted
  * @param shard the store's shard that has its body, if it came by a fill or was left to the store
  */
 public record RankedMatch(long post, double rank, long entered, boolean waited, int shard) {

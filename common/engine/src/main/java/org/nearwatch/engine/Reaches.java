@@ -2,6 +2,8 @@ package org.nearwatch.engine;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.record.RecordBatch;
 
 /**
  * The rules for a subscription with {@link Spares}. Its list has every live match within its
@@ -10,7 +12,8 @@ import it.unimi.dsi.fastutil.longs.LongSet;
  * The result is the k nearest of the sure part.
  *
  * <p>A tick's posts come last, and a post only pushes others down. So whatever moves up has done so
- * before them, and each change can be dated as it is made, with no pass at the end of the tick.
+ * before them, and each change can be dated as it is made. Only {@link Returns} need a pass at the
+ * end.
  */
 final class Reaches {
   final Wants wants = new Wants();
@@ -24,8 +27,46 @@ final class Reaches {
 
   private final Judge judge;
 
+  /** Null until a list loses a post in this tick. */
+  private @Nullable Returns returns;
+
   Reaches(Judge judge) {
     this.judge = judge;
+  }
+
+  /** A tick may come in several batches, and is begun with each. */
+  void beginTick(long end) {
+    returns = end == tickEnd ? returns : null;
+    tickEnd = end;
+  }
+
+  /** Dates the {@link Returns} anew, once these picks of the tick have been applied. */
+  void dateReturns(Subscriptions all, RecordBatch batch, Picks picks, int fromPost, int toPost) {
+    Returns found = returns;
+    if (found == null) {
+      return;
+    }
+    for (int i = fromPost; i < toPost; i++) {
+      found.place(batch, picks.post(i));
+    }
+    for (long subscription : found.suspects) {
+      int record = all.find(subscription);
+      if (record != Blocks.NONE) {
+        dateReturns(found, all.arena.page(record), Arena.at(record));
+      }
+    }
+  }
+
+  /** One that had entered when it was posted stays news to whoever has not been told of it. */
+  private void dateReturns(Returns found, byte[] page, int at) {
+    for (int nearer = found.safe(page, at); nearer < Spares.shown(page, at); nearer++) {
+      if (found.hasReturned(page, at, nearer)) {
+        long stamp = Spares.stamp(page, at, nearer);
+        boolean asPosted = stamp == Subscriptions.post(page, at, nearer);
+        hide(page, at, nearer);
+        show(page, at, nearer, tickEnd | (asPosted ? Spares.WAITED : stamp & Spares.WAITED));
+      }
+    }
   }
 
   void forgetBorrowed() {
@@ -68,6 +109,9 @@ final class Reaches {
         noteLeaver(page, at, k, k - 1);
       }
       show(page, at, nearer, stamp);
+      if (returns != null) {
+        returns.gains(Subscriptions.position(page, at));
+      }
       if (Subscriptions.has(page, at, Subscriptions.SHORT)) {
         reviewShort(page, at);
       }
@@ -95,6 +139,8 @@ final class Reaches {
 
   private void removeEntry(byte[] page, int at, int nearer) {
     judge.removals++;
+    returns = returns == null ? new Returns() : returns;
+    returns.loses(page, at, nearer);
     if (nearer < Spares.shown(page, at)) {
       hide(page, at, nearer);
       if (!Subscriptions.has(page, at, Subscriptions.SHORT)) {

@@ -16,7 +16,7 @@ import org.nearwatch.core.wire.Bytes;
  * <em>bound</em> is a key and a position, and holds the entries that are strictly less.
  */
 final class Spares {
-  /** In a stamp: the match entered when a fill made it sure. */
+  /** In a stamp: the match entered when a fill made it sure, or is one of the {@link Returns}. */
   static final long WAITED = ResultSlots.POSITION_LIMIT;
 
   /** Up to the stamps of the first eight matches or so. */

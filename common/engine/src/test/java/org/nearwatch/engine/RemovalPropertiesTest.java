@@ -117,6 +117,14 @@ class RemovalPropertiesTest {
           assertThat(search.resultAt(from)).isEqualTo(copy.posts(search));
           assertThat(result.matches())
               .allMatch(match -> match.entered() > start != old.matches().contains(match));
+          for (long at = start; at < copy.position; at++) {
+            List<Long> then = search.resultAt(at);
+            for (RankedMatch match : result.matches()) {
+              assertThat(match.entered() > start || then.contains(match.post()))
+                  .as("no date is too early")
+                  .isTrue();
+            }
+          }
         }
       }
     }

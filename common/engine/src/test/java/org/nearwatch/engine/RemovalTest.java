@@ -96,6 +96,41 @@ class RemovalTest {
   }
 
   @Test
+  void trapAMatchThatLeavesAndReturnsWithinATickIsDatedByThatTick() {
+    MarketSearch search = subscribe(2, 1);
+    Listing first = post(10);
+    post(20);
+    step();
+    post(5);
+    market.remove(first);
+    long end = step();
+    assertThat(copy.view(search).entered(1)).isEqualTo(end);
+  }
+
+  @Test
+  void aPostThatALaterRemoveOfItsTickLetsInIsDatedByThatTick() {
+    MarketSearch search = subscribe(1, 1);
+    Listing first = post(10);
+    step();
+    post(20);
+    market.remove(first);
+    long end = step();
+    assertThat(copy.view(search).entered(0)).isEqualTo(end);
+  }
+
+  @Test
+  void aMatchKeepsItsDateIfTheRemoveComesBeforeThePost() {
+    MarketSearch search = subscribe(2, 1);
+    Listing first = post(10);
+    Listing second = post(20);
+    step();
+    market.remove(first);
+    post(5);
+    step();
+    assertThat(copy.view(search).entered(1)).isEqualTo(second.position);
+  }
+
+  @Test
   void trapARemovalWithNoSuccessorStillDatesTheResult() {
     MarketSearch search = subscribe(2, 1);
     post(10);

@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.nearwatch.changes.protocol.Cause;
 import org.nearwatch.core.plan.Plan.RejectedException;
+import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.Market.Listing;
 import org.nearwatch.testkit.MarketSearch;
 import org.nearwatch.testkit.Trade;
@@ -76,6 +77,18 @@ class RemovalsTest {
     rig.market.remove(posts.getLast());
     rig.awaitProgress();
     assertThat(rig.orders.get(search.key.position())).isEmpty();
+  }
+
+  @Test
+  void aMatchThatLeavesAndReturnsWithinATickIsSentAgain() {
+    MarketSearch search = subscribe("bike", 2, false);
+    List<Listing> posts = ladder(2);
+
+    post("bike", 1);
+    rig.market.remove(posts.getFirst());
+    rig.awaitProgress();
+
+    assertThat(rig.causesOf(search, posts.getLast())).containsExactly(Cause.NEW, Cause.MOVED_UP);
   }
 
   @Test
@@ -146,6 +159,47 @@ class RemovalsTest {
       assertThat(earlier).allMatch(each -> rig.causesOf(each, post).size() == 1);
     }
     assertThat(rig.passed).isPositive();
+  }
+
+  @Test
+  @KnownBug(
+      value = "in a steady flow of subscribes with existing, progress passes their first matches",
+      failsWith = "[newcomers passed over]")
+  void progressPassesNoNewcomerHoweverManyCome() {
+    ladder(1);
+    newcomers();
+
+    rig.awaitProgress();
+    rig.awaitProgress();
+
+    assertThat(rig.passed).as("newcomers passed over").isZero();
+  }
+
+  @Test
+  @KnownBug(
+      value = "changes get no progress for as long as one result or another is short",
+      failsWith = "[progress after 5 s]")
+  void briefWaitsThatOverlapDoNotPutProgressOffForEver() {
+    List<MarketSearch> searches = new ArrayList<>();
+    List<Listing> held = new ArrayList<>();
+    for (int n = 0; n < 120; n++) {
+      searches.add(subscribe("bike" + n, 1, false));
+      held.addAll(List.of(post("bike" + n, 1), post("bike" + n, 2)));
+    }
+    rig.awaitProgress();
+    rig.traffic =
+        () -> {
+          rig.market.remove(held.removeFirst());
+          rig.market.remove(held.removeFirst());
+          rig.market.tick();
+        };
+    rig.world.runFor(500);
+    long goal = rig.market.committed();
+
+    rig.world.runFor(5000);
+
+    assertThat(searches).filteredOn(rig::isShort).hasSizeBetween(1, 4);
+    assertThat(rig.progress.getLast()).as("progress after 5 s").isGreaterThanOrEqualTo(goal);
   }
 
   @Test
