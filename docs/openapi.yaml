@@ -375,11 +375,11 @@ paths:
         - { $ref: "#/components/parameters/Run" }
         - { $ref: "#/components/parameters/Part" }
         - { $ref: "#/components/parameters/EveryMs" }
-        - { $ref: "#/components/parameters/LastEventId" }
-        - { $ref: "#/components/parameters/LastEventIdInQuery" }
+        - { $ref: "#/components/parameters/Bookmark" }
+        - { $ref: "#/components/parameters/BookmarkInQuery" }
       responses:
         "200":
-          description: Events named change and progress; see the schemas ChangeEvent and ProgressEvent.
+          description: Events named change and progress; see the schemas ChangeEvent and ProgressEvent. A request with Last-Event-ID, or that accepts only text/event-stream, also gets an id of the form POSITION.RUN after each event, and a retry line in place of 429 or 503.
           content: { text/event-stream: { schema: { type: string } } }
         "400": { $ref: "#/components/responses/Invalid" }
         "401": { $ref: "#/components/responses/NoCredential" }
@@ -690,7 +690,7 @@ components:
     LastEventId:
       name: Last-Event-ID
       in: header
-      description: Like min_position, and the later of the two counts. For /v1/changes it takes the place of after.
+      description: Like min_position, and the later of the two counts.
       schema: { $ref: "#/components/schemas/Position" }
     Seen:
       name: Nearwatch-Seen
@@ -708,6 +708,16 @@ components:
       in: query
       description: The same as the header, for polyfills of EventSource. An empty value counts as none.
       schema: { $ref: "#/components/schemas/Position" }
+    Bookmark:
+      name: Last-Event-ID
+      in: header
+      description: A position, or POSITION.RUN. It takes the place of after, and of run if it has one.
+      schema: { type: string, pattern: "^([0-9]+([.]r[A-Za-z0-9_-]{43})?)?$" }
+    BookmarkInQuery:
+      name: lastEventId
+      in: query
+      description: The same as the header, for polyfills of EventSource. An empty value counts as none.
+      schema: { type: string, pattern: "^([0-9]+([.]r[A-Za-z0-9_-]{43})?)?$" }
     ProgressMs:
       name: progress_ms
       in: query
