@@ -96,20 +96,24 @@ final class HistoryDisk implements Disk {
     finishGoingBack();
   }
 
-  /** Blocks. Makes each kept folder so much older, and deletes and names those that are old. */
-  synchronized List<Long> eraseOld(long millis, long oldMillis) throws IOException {
-    List<Long> erased = new ArrayList<>();
+  /** Blocks. Makes each kept folder so much older, and names those that are old. */
+  synchronized List<Long> age(long millis, long oldMillis) throws IOException {
+    List<Long> old = new ArrayList<>();
     for (long each : kept()) {
-      List<String> names = stateUnder(prefix(each));
-      if (names.isEmpty() || FileAge.add(disk, prefix(each), millis) >= oldMillis) {
-        for (String name : names) {
-          disk.delete(prefix(each) + name);
-        }
-        FileAge.forget(disk, prefix(each));
-        erased.add(each);
+      if (stateUnder(prefix(each)).isEmpty()
+          || FileAge.add(disk, prefix(each), millis) >= oldMillis) {
+        old.add(each);
       }
     }
-    return erased;
+    return old;
+  }
+
+  /** Blocks. Deletes a kept folder. */
+  synchronized void erase(long history) throws IOException {
+    for (String name : stateUnder(prefix(history))) {
+      disk.delete(prefix(history) + name);
+    }
+    FileAge.forget(disk, prefix(history));
   }
 
   private void keep(long left) throws IOException {

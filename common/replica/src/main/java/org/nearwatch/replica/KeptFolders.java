@@ -9,6 +9,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Erasure;
 import org.nearwatch.core.cluster.FileAge;
 import org.nearwatch.core.cluster.NodeStatus;
@@ -25,7 +26,8 @@ import org.slf4j.LoggerFactory;
  * Lets an operator take a forced recovery back. At each leap it keeps the node's folder as it was,
  * under second names. If a later leap passes over that one, the node's next start puts back the
  * folder of the latest history that the log still has. A kept folder stays until an operator
- * deletes it, or the removed posts in it must be erased.
+ * deletes it, or the removed posts in it must be erased. One of a history that the log lacks may be
+ * the only copy of its posts, so that is left to the operator.
  *
  * <p>A history is known by where the leap that began it landed, and the first by 0. Confined to the
  * loop. See journal/kept-folders.md.
@@ -41,6 +43,12 @@ public final class KeptFolders {
   private NavigableSet<Long> kept;
   private boolean looking;
   private boolean erasing;
+
+  /** Null until the node has a plan. */
+  private @Nullable Losses known;
+
+  /** Whether a folder that is due to be erased is of a recovery that was taken back. */
+  private boolean overdue;
 
   /** The history that the folder was of at the last look. */
   private long lookedAt;
@@ -81,21 +89,33 @@ public final class KeptFolders {
 
   private void erase(FileAge running, long oldMillis) {
     long millis = running.takeDueMillis();
-    if (millis == 0 || kept.isEmpty()) {
+    Losses losses = known;
+    if (millis == 0 || kept.isEmpty() || losses == null) {
       eraseLater(running, oldMillis);
       return;
     }
     env.loop()
         .offload(
-            () -> disk.eraseOld(millis, oldMillis),
-            erased -> {
-              erased.forEach(each -> LOG.warn("kept-{}-* is deleted, as erase_seconds asks", each));
+            () -> eraseUnlessLost(disk.age(millis, oldMillis), losses),
+            spared -> {
+              overdue = spared;
               eraseLater(running, oldMillis);
             },
             cause -> {
               LOG.warn("cannot erase its kept files: {}", cause.toString());
               eraseLater(running, oldMillis);
             });
+  }
+
+  /** Blocks, and says whether it has spared any. */
+  private boolean eraseUnlessLost(List<Long> old, Losses losses) throws IOException {
+    for (long each : old) {
+      if (!losses.isLost(each)) {
+        disk.erase(each);
+        LOG.warn("kept-{}-* is deleted, as erase_seconds asks", each);
+      }
+    }
+    return old.stream().anyMatch(losses::isLost);
   }
 
   /** The node must reach its files through this alone. */
@@ -119,6 +139,7 @@ public final class KeptFolders {
       throw new IllegalStateException(
           "the log was forced on, and has lost the plan that this node knows; start it again");
     }
+    known = losses;
     disk.leapt(losses.leaptToBy(reached), losses.leaptTo());
     look();
   }
@@ -222,6 +243,12 @@ public final class KeptFolders {
   public void report(NodeStatus.Builder status, boolean isShortOfDisk) {
     if (history() > 0) {
       status.figure("folders_kept", kept.size());
+    }
+    if (overdue && !kept.isEmpty()) {
+      status.trouble(
+          Trouble.Harm.AT_RISK,
+          "its files/kept-* of a recovery that was taken back may hold removed posts, but also the"
+              + " only copy of others: delete them if you will not return to that recovery");
     }
     if (isShortOfDisk && !kept.isEmpty()) {
       status.trouble(
