@@ -16,6 +16,9 @@ A lender's checkpoint may be later, and lack a post that was removed since. The 
 **What failed.** With a random bit flipped in the segments of most copies, 4 of 14 seeds stayed unmended for want of a record. I had assumed that damage in different places is in different blocks. But small segments are often alike on all nodes, and one block has several posts, or thirteen rows.
 So as a last resort the block's CRC-32C locates a single flipped bit. It never takes two to four for one. It takes noise for one flipped bit once in two million blocks, so it is tried only after every lender, and on eight blocks of a file at most.
 
+The cluster's simulation then found a post twice in a mended copy. I had taken a segment to be either readable or not. While reads failed, a patch had reached into its neighbour, which was sound a moment later and stayed.
+Each segment now begins after all that the ones before it cover.
+
 **A checkpoint** has the only record of which docs are live, and no other node has the same. Its file now has the frame twice, which 0.4.0 reads as before.
 
 A fetch still comes first, so the common case is unchanged. A mend reads the whole shard and takes the place of the node's one merge. It has not been timed on a large shard.

@@ -88,10 +88,11 @@ final class ShardMend {
       return;
     }
     chore(
-        () -> wreck.isSound(part),
-        sound -> {
+        () -> wreck.endIfSound(part, coveredThrough),
+        end -> {
           Image.Part old = from.image().parts().get(part);
-          if (sound) {
+          if (end.isPresent()) {
+            coveredThrough = end.getAsLong();
             parts.add(old);
             examineNext();
           } else {

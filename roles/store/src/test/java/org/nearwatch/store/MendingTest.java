@@ -2,6 +2,8 @@ package org.nearwatch.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -54,6 +56,25 @@ class MendingTest {
     rig.flip(1, "s0", 0, where);
     rig.start("s0");
     checkMended(rig);
+  }
+
+  @Test
+  void readsThatFailNowAndThenDuringAMendDoubleNoPost() throws IOException {
+    Rig rig = Rig.trimmed("a", "b");
+    SplittableRandom dice = new SplittableRandom(1);
+    for (int round = 0; round < 12; round++) {
+      rig.churn(60);
+      rig.world.runFor(5000);
+      rig.stores.keySet().forEach(store -> rig.machine(store).disk().failReads("shard-"));
+      assertThat(rig.answers()).isFalse();
+      for (int step = 0; step < 1500; step++) {
+        rig.machine("s" + dice.nextInt(2)).disk().failReads(dice.nextInt(3) == 0 ? "shard-" : null);
+        rig.world.runFor(2);
+      }
+      rig.stores.keySet().forEach(store -> rig.machine(store).disk().failReads(null));
+      rig.awaitWhole();
+      rig.checkFiles();
+    }
   }
 
   @Test

@@ -3,6 +3,7 @@ package org.nearwatch.store.index;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.storage.Stored;
 
@@ -48,16 +49,23 @@ public record Wreck(Disk disk, Image image, long position, boolean corrects) {
     return new Excerpt(live, complete);
   }
 
-  /** Whether every block of a segment can be read. */
-  public boolean isSound(int part) {
+  /**
+   * The last position of a segment that can stay: every block can be read, and it begins after what
+   * is covered. A patch reaches into its neighbours if they could not be read just then.
+   */
+  public OptionalLong endIfSound(int part, long coveredThrough) {
     SegmentFile file = image.parts().get(part).file();
     try {
       for (int block = 0; block < file.blocks(); block += SegmentFile.CHUNK_BLOCKS) {
         var _ = file.readChunk(disk, block);
       }
-      return true;
+      IndexSegment segment = IndexSegment.open(disk, file);
+      segment.close();
+      return segment.firstPosition > coveredThrough
+          ? OptionalLong.of(segment.lastPosition())
+          : OptionalLong.empty();
     } catch (IOException _) {
-      return false;
+      return OptionalLong.empty();
     }
   }
 
