@@ -2,13 +2,15 @@ package org.nearwatch.faults;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.faults.record.ApiJson;
-import org.nearwatch.faults.record.RandomGateways;
 
 class JoiningIT {
   private static final int HTTP_PORT = Cluster.PORT + 310;
@@ -18,8 +20,7 @@ class JoiningIT {
     Path dir = Programs.freshFolder("joining");
     String options = "--matchers=1 --routers=1 --gateways=1 --set=require_seen=1";
     try (var cluster = new Cluster(dir, Cluster.PORT, options, 256, null);
-        var api =
-            new RandomGateways(List.of(URI.create("http://127.0.0.1:" + HTTP_PORT)), null, null)) {
+        var api = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
       Process joined = startGateway(dir);
       try {
         Programs.await(
@@ -27,9 +28,13 @@ class JoiningIT {
             () -> cluster.answer("POST", "/v1/nodes/gateway-9/undrain", "").statusCode() == 200);
 
         String post = "{\"lat\": 1, \"lon\": 1, \"text\": \"bike\"}";
+        HttpRequest undated =
+            HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + HTTP_PORT + "/v1/posts"))
+                .POST(HttpRequest.BodyPublishers.ofString(post))
+                .build();
         Programs.await(
             "its refusal of an undated post",
-            () -> api.call("POST", "/v1/posts", post).statusCode() == 428);
+            () -> api.send(undated, HttpResponse.BodyHandlers.discarding()).statusCode() == 428);
       } finally {
         joined.destroyForcibly().onExit().join();
       }
