@@ -30,6 +30,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nearwatch.client.Json;
+import org.nearwatch.client.NearwatchException;
+import org.nearwatch.testkit.KnownBug;
 
 /** A task against a stand-in gateway, which refuses a post whose text is a status. */
 class NearwatchSinkTaskTest {
@@ -152,6 +154,22 @@ class NearwatchSinkTaskTest {
     assertThat(task.preCommit(pastThePoll)).isEqualTo(pastThePoll);
   }
 
+  /** A full store refuses posts with 429, and takes the withdrawals that would make room. */
+  @Test
+  @KnownBug(
+      value = "while the store is full, the sink does not reach tombstones behind its present poll",
+      failsWith = "[ids sent]")
+  void aTombstoneOfALaterPollReachesAFullStore() {
+    if (isTakenInThreeTries(records("429"))) {
+      task.put(List.of(new SinkRecord("ads", 0, null, "sold", null, null, 11)));
+    }
+
+    assertThat(sent("text")).contains("429");
+    assertThat(worker.badOffsets).isEmpty();
+    assertThat(worker.committed).containsOnly(10L);
+    assertThat(sent("id")).as("ids sent").contains("sold");
+  }
+
   @Test
   void aPriceThatIsNoNumberIsADeadLetter() {
     Object row = Map.of("text", "good", "attributes", Map.of("price", Float.NaN));
@@ -180,6 +198,19 @@ class NearwatchSinkTaskTest {
 
   private void mustBeRepeated(List<SinkRecord> records) {
     assertThatThrownBy(() -> task.put(records)).isInstanceOf(RetriableException.class);
+  }
+
+  /** Connect repeats a poll until the task takes it, and only then gives it the next. */
+  private boolean isTakenInThreeTries(List<SinkRecord> records) {
+    for (int tries = 0; tries < 3; tries++) {
+      try {
+        task.put(records);
+        return true;
+      } catch (RetriableException e) {
+        assertThat(e).hasCauseInstanceOf(NearwatchException.class);
+      }
+    }
+    return false;
   }
 
   private List<String> sent(String field) {

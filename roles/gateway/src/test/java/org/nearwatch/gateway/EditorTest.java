@@ -158,6 +158,23 @@ class EditorTest {
     assertThat(live).containsOnlyKeys(2L);
   }
 
+  /** This and the order above cannot both hold. See journal/bug-dead-shard-stops-batch.md. */
+  @Test
+  @KnownBug(
+      value = "an edit to a dead shard fails all later lines of its batch",
+      failsWith = "[the line that needs no store]")
+  void aPostIsStoredThoughAnEarlierLinesShardIsSilent() {
+    unreachableId = "b";
+
+    List<String> answers = new Gateway(1).run(withdraw("b"), post("c"));
+
+    assertThat(answers).hasSize(2).startsWith("503");
+    assertThat(answers.getLast())
+        .as("the line that needs no store")
+        .isEqualTo("{'id':'c','position':2}");
+    assertThat(live).containsOnlyKeys(2L);
+  }
+
   @Test
   void aBatchThatNobodyAwaitsEndsAfterItsRun() {
     var gateway = new Gateway(1);

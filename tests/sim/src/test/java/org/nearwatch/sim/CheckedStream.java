@@ -33,6 +33,7 @@ final class CheckedStream implements EventSink {
   private boolean over;
   private boolean stalled;
   private int repeats;
+  private int matchesSent;
 
   /** Since its last progress. The next may then have waited for the reader, as in a socket. */
   private boolean hasStalled;
@@ -81,6 +82,11 @@ final class CheckedStream implements EventSink {
   /** How often a progress has named the position of the one before. */
   int repeats() {
     return repeats;
+  }
+
+  /** How many posts have come with its results. */
+  int matchesSent() {
+    return matchesSent;
   }
 
   /** Whether some result that it has shown had changed by a position, and it has not said so. */
@@ -148,6 +154,7 @@ final class CheckedStream implements EventSink {
         () -> subscription + " at " + at + " should come with " + Arrays.toString(owed));
     latest[index] = order.clone();
     shownAt[index] = at;
+    matchesSent += matches.size();
   }
 
   @Override

@@ -25,9 +25,12 @@ import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.delivery.ReadOutcome;
+import org.nearwatch.delivery.Watching;
+import org.nearwatch.delivery.client.WatchStream;
 import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.GatewayNode;
 import org.nearwatch.log.ModelConsensus;
+import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimDisk;
 
 /** How a group comes back from the store when no matcher has it. */
@@ -95,6 +98,16 @@ class RebuildsTest {
     return bazaar.write(new Write(Records.unsubscribe(subscription.key), null));
   }
 
+  /** Reads the subscription's deltas up to the end of the feed, and hangs up. */
+  private void catchUp(CheckedStream sink) {
+    long end = bazaar.feed.end();
+    var request = new Watching(List.of(nearest.key), end, sink.knownAt(), /* delta= */ true, 50);
+    List<WatchStream> open = new ArrayList<>();
+    cluster.watch(cluster.all(Role.GATEWAY).getFirst(), request, sink, open::add);
+    bazaar.await("progress", () -> sink.progress() >= end);
+    open.getFirst().close();
+  }
+
   @Test
   void aGroupWhoseHoldersNeverReturnComesBackElsewhere() {
     begin();
@@ -112,6 +125,27 @@ class RebuildsTest {
     assertThat(bazaar.result(nearest)).containsExactly(lamps.get(1));
     assertThat(bazaar.result(existing)).hasSize(1).isEqualTo(bazaar.result(meanwhile));
     assertThat(bazaar.read(ended, bazaar.feed.end())).isInstanceOf(ReadOutcome.Gone.class);
+  }
+
+  @Test
+  @KnownBug(
+      value = "a rebuild loses the dates of matches, so a first delta repeats them all",
+      failsWith = "[matches sent again] expected: 0 but was: 1")
+  void aFirstDeltaAfterARebuildLeavesOutAMatchThatNeverLeft() {
+    begin();
+    var before =
+        new CheckedStream(
+            bazaar.feed, new Trace(bazaar.world), List.of(nearest), /* delta= */ true, 0);
+    catchUp(before);
+    assertThat(before.matchesSent()).isOne();
+
+    wipe(matchers());
+    awaitRebuild();
+    CheckedStream after = before.resumed();
+    catchUp(after);
+
+    assertThat(bazaar.result(nearest)).containsExactly(lamps.getFirst());
+    assertThat(after.matchesSent()).as("matches sent again").isZero();
   }
 
   @Test

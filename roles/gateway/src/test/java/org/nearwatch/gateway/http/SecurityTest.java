@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.cluster.Keys;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
@@ -31,6 +32,7 @@ import org.nearwatch.core.io.Address;
 import org.nearwatch.gateway.access.Right;
 import org.nearwatch.runtime.Durably;
 import org.nearwatch.runtime.KeyMaker;
+import org.nearwatch.testkit.KnownBug;
 
 @Timeout(120)
 class SecurityTest {
@@ -139,11 +141,17 @@ class SecurityTest {
         .contains("needs a token to operate");
   }
 
-  @Test
-  void noErrorRepeatsAMisplacedToken() throws Exception {
+  /** A bearer token that the gateway knows, and that is long enough to be masked. */
+  private static String longToken() throws Exception {
     String secret = "nwq0ZkT3-v_8LmPb2XcYe7RuHs5JdGa9Wf";
     Durably.replace(keys.tokens("list"), "list\n" + secret);
     await("the token", () -> client.get("/metrics", bearer(secret)).status() == 403);
+    return secret;
+  }
+
+  @Test
+  void noErrorRepeatsAMisplacedToken() throws Exception {
+    String secret = longToken();
     String result = "/v1/subscriptions/" + id;
     for (String token : List.of(secret, readToken)) {
       List<Client.Answer> answers = new ArrayList<>();
@@ -167,6 +175,34 @@ class SecurityTest {
           .map(Client.Answer::body)
           .noneMatch(body -> body.contains(token.substring(0, 15)));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"?token", "?min_position=1"})
+  @KnownBug(
+      value = "a bearer token is masked only where it stands as a word of its own",
+      failsWith = "[the error's text]")
+  void noErrorRepeatsATokenThatIsGluedToOtherLetters(String query) throws Exception {
+    String secret = longToken();
+    String target = "/v1/subscriptions/" + id + query + secret;
+
+    String error = client.get(target, bearer("subscribe")).expect(400).body();
+
+    assertThat(error).as("the error's text").doesNotContain(secret.substring(0, 15));
+  }
+
+  @Test
+  @KnownBug(
+      value = "a bearer token is masked only if it came in the URL or a header",
+      failsWith = "[the error's text]")
+  void noErrorRepeatsATokenThatIsAnIdInABatch() throws Exception {
+    String secret = longToken();
+    String line = "{\"op\":\"unsubscribe\",\"id\":\"" + secret + "\"}\n";
+
+    String answer = client.call("POST", "/v1/batch", line, bearer("subscribe")).expect(200).body();
+
+    assertThat(answer).contains("\"error\"");
+    assertThat(answer).as("the error's text").doesNotContain(secret.substring(0, 15));
   }
 
   @Test
