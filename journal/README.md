@@ -56,6 +56,7 @@ The rest is by subject: [the whole system](#the-whole-system),
 - [log-stuck-ratis](log-stuck-ratis.md): Three ways in which Ratis stalls, and the watchdog.
 - [log-vanished-segment](log-vanished-segment.md): How a look at the Raft log could delete its newest file.
 - [log-mending](log-mending.md): Mending the feed's files frame by frame.
+- [fencing](fencing.md): Fencing a writer that was replaced.
 
 ## The log: speed
 
@@ -147,6 +148,8 @@ The rest is by subject: [the whole system](#the-whole-system),
 - [rebuilding-from-the-store](rebuilding-from-the-store.md): How a group with no copy left is made again from a store that knows only its present, and how long that takes.
 - [bodies-in-the-store](bodies-in-the-store.md): Matchers write no long posts, but routers still send them.
 - [bodies-from-fills](bodies-from-fills.md): Why matchers keep the bodies of filled posts, as a cache that no checkpoint names.
+- [store-holds](store-holds.md): Copies that wait for an operator.
+- [store-mending](store-mending.md): Mending a shard from damaged copies.
 
 ## Delivery
 
@@ -228,6 +231,7 @@ The rest is by subject: [the whole system](#the-whole-system),
 - [duplicate-names](duplicate-names.md): Two processes under one name.
 - [launcher-first-build](launcher-first-build.md): Why the first build could fail on a `.part` file.
 - [alerts-on-a-real-cluster](alerts-on-a-real-cluster.md): Every alert, with a real Prometheus.
+- [time-by-most-hosts](time-by-most-hosts.md): The time of day is that of most hosts.
 
 ## Clients, files and the live page
 
@@ -244,6 +248,8 @@ The rest is by subject: [the whole system](#the-whole-system),
 - [refused-writes-aside](refused-writes-aside.md): Which refused writes lose their place.
 - [resuming-by-place](resuming-by-place.md): Resuming an import by its rows' locations. **Superseded** by [resuming-by-record](resuming-by-record.md).
 - [resuming-by-record](resuming-by-record.md): Resuming an import from a record of the run.
+- [import-plans-first](import-plans-first.md): A load plans first, and then acts.
+- [kafka-fencing](kafka-fencing.md): How the Kafka sink fences.
 
 ## Testing
 
@@ -319,6 +325,7 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-three-rotten-logs](bug-three-rotten-logs.md): One flipped bit on each log node destroyed the log.
 - [bug-tight-log-leaves-one-copy](bug-tight-log-leaves-one-copy.md): A log that was short of room trimmed what a sound second holder needed. **Superseded** by [log-keeps-every-copy](log-keeps-every-copy.md).
 - [bug-unreadable-sector](bug-unreadable-sector.md): One unreadable sector took a log node out for good.
+- [bug-ratis-close-deadlock](bug-ratis-close-deadlock.md): A log node whose disk was full for a moment never resumed.
 
 ### Forced recoveries and rollbacks
 
@@ -342,6 +349,18 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-without-on-both](bug-without-on-both.md): `--without` on both survivors started two logs.
 - [bug-without-running-matchers](bug-without-running-matchers.md): A forced recovery that lost one post lost every group.
 - [bug-without-skips-leap](bug-without-skips-leap.md): A forced recovery did not leap if the Raft log was shorter than the feed.
+- [bug-confirmed-tip-stops-matcher](bug-confirmed-tip-stops-matcher.md): A matcher stopped over posts that the log had already vouched for.
+- [bug-damaged-furthest-copy-loses](bug-damaged-furthest-copy-loses.md): One bad bit let a staler copy win a recovery.
+- [bug-forced-recovery-loses-store](bug-forced-recovery-loses-store.md): A recovery from a deposed leader threw the store away.
+- [bug-lone-survivor-serves-no-store](bug-lone-survivor-serves-no-store.md): The survivor of a recovery served nothing alone.
+- [bug-lost-history-alarm-lapses](bug-lost-history-alarm-lapses.md): The report of a lost history ended by itself.
+- [bug-recover-as-another-user](bug-recover-as-another-user.md): `recover`, run as root, left files that the node could not open.
+- [bug-recovery-drops-paused-winner](bug-recovery-drops-paused-winner.md): A pause of the chosen store node lost its writes.
+- [bug-recovery-skips-full-store](bug-recovery-skips-full-store.md): A recovery passed over a store node with a full disk.
+- [bug-recovery-strands-moved-shards](bug-recovery-strands-moved-shards.md): A shard whose only copy was on a later holder was not served.
+- [bug-restore-after-recovery-remade](bug-restore-after-recovery-remade.md): A restore lost what an earlier recovery had kept.
+- [bug-take-back-drops-kept-writes](bug-take-back-drops-kept-writes.md): Taking a recovery back lost writes from before it.
+- [bug-unproven-matcher-folder](bug-unproven-matcher-folder.md): An old matcher folder was trusted without proof.
 
 ### Backups and restores
 
@@ -361,6 +380,12 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-restored-planners-duel](bug-restored-planners-duel.md): After a restore, two planners deposed each other for ever.
 - [bug-restores-share-peers](bug-restores-share-peers.md): Two restores of one backup had the same Raft peers.
 - [bug-store-of-a-later-backup](bug-store-of-a-later-backup.md): One machine that was restored from a later backup decided what was live.
+- [bug-early-up-spoils-restore](bug-early-up-spoils-restore.md): One `up` on an unfinished restore spoiled the folder.
+- [bug-new-store-from-two-backups](bug-new-store-from-two-backups.md): A store node that was converted from an earlier backup kept another store.
+- [bug-new-store-remade-from-feed](bug-new-store-remade-from-feed.md): An empty node made another store than the restore had.
+- [bug-planner-name-reused](bug-planner-name-reused.md): No planner acted if another node had the old planner's name.
+- [bug-restore-drops-settings](bug-restore-drops-settings.md): A restore on loopback dropped every setting.
+- [bug-up-starts-beside-restored-data](bug-up-starts-beside-restored-data.md): After a restore, `up` started an empty cluster.
 
 ### The disks of matchers and store nodes
 
@@ -381,6 +406,8 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-two-damaged-bodies](bug-two-damaged-bodies.md): One flipped bit on each holder lost the group.
 - [bug-unreadable-bodies-never-repaired](bug-unreadable-bodies-never-repaired.md): A file of bodies that could not be read was never repaired.
 - [bug-unreadable-checkpoint-stops-matcher](bug-unreadable-checkpoint-stops-matcher.md): A matcher did not start while the head of one checkpoint could not be read.
+- [bug-mending-fills-disk](bug-mending-fills-disk.md): A spell of failed reads filled a matcher's disk.
+- [bug-scattered-damage-loses-shard](bug-scattered-damage-loses-shard.md): One bad bit in each copy lost a shard.
 
 ### Placement, repairs and lost groups
 
@@ -420,6 +447,9 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-unsubscribes-under-changes](bug-unsubscribes-under-changes.md): A bulk unsubscribe during a catch-up of `/v1/changes` ended both holders.
 - [bug-waiting-reads](bug-waiting-reads.md): Reads that were answered together killed the gateway.
 - [bug-wordy-posts-kill-nodes](bug-wordy-posts-kill-nodes.md): Long posts ended matchers that were far from full.
+- [bug-impatient-edits-end-gateway](bug-impatient-edits-end-gateway.md): Clients that hung up on their edits ended a gateway.
+- [bug-many-shards-kill-returning-store](bug-many-shards-kill-returning-store.md): With 255 shards, a store node that returned ran out of heap.
+- [bug-wordy-bodies](bug-wordy-bodies.md): Wordy posts in results ended a matcher, or silenced the store.
 
 ### Writes, routing and overload
 
@@ -440,6 +470,13 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-full-link-starves-readers](bug-full-link-starves-readers.md): A backlog of fills made the store refuse what readers waited for.
 - [bug-stop-closes-unread-request](bug-stop-closes-unread-request.md): A stopping gateway closed connections with requests in them.
 - [bug-thawed-gateway-stores-again](bug-thawed-gateway-stores-again.md): A gateway that woke from a long pause stored abandoned writes again.
+- [bug-api-small-mismatches](bug-api-small-mismatches.md): Three small mismatches between the API and its manual.
+- [bug-dead-shard-stops-batch](bug-dead-shard-stops-batch.md): An edit to a dead shard fails the later lines of its batch.
+- [bug-delete-with-a-body](bug-delete-with-a-body.md): A DELETE's body was dropped, or was refused after the write had left.
+- [bug-late-put-undoes-withdrawal](bug-late-put-undoes-withdrawal.md): A keyed PUT or DELETE that came late undid a newer write.
+- [bug-post-shows-both-versions](bug-post-shows-both-versions.md): A `POST` that reuses a live id shows beside the old post (open).
+- [bug-reset-hides-refusal](bug-reset-hides-refusal.md): A client saw a reset in place of 414, 431 or 400.
+- [bug-wider-window-admits-late-try](bug-wider-window-admits-late-try.md): A widened retry window let a forgotten write in again.
 
 ### Streams and changes
 
@@ -457,6 +494,11 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-slow-uploads-push-each-other-out](bug-slow-uploads-push-each-other-out.md): Slow uploads of wide watches pushed each other out.
 - [bug-stalled-readers-delay-new-stream](bug-stalled-readers-delay-new-stream.md): A stream that opens amid 10,000 stalled readers waited over 2 s.
 - [bug-watch-failover](bug-watch-failover.md): After one matcher's loss, the survivor refused every read and new stream.
+- [bug-changes-eventsource](bug-changes-eventsource.md): An `EventSource` on `/v1/changes` got every match again, or was closed for good.
+- [bug-changes-miss-after-a-wait](bug-changes-miss-after-a-wait.md): `/v1/changes` lost a match of a result that had waited.
+- [bug-overlapping-waits](bug-overlapping-waits.md): Waits that overlap stopped `progress`, and shut out new streams.
+- [bug-return-within-a-tick](bug-return-within-a-tick.md): `/v1/changes` did not send a match that left and came back within a tick.
+- [bug-slow-follower-delays-changes](bug-slow-follower-delays-changes.md): A slow log follower put `/v1/changes` 5 s behind, while the cluster said healthy.
 
 ### Matching
 
@@ -469,6 +511,9 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-spaced-model-barred](bug-spaced-model-barred.md): `x3` missed "BMW 2.0T X 3".
 - [bug-spellings-cut](bug-spellings-cut.md): Posts full of hyphens lost spellings, or were refused.
 - [bug-word-history](bug-word-history.md): One text changed how later Japanese was split.
+- [bug-old-spellings](bug-old-spellings.md): Old subscriptions and posts kept their release's spellings.
+- [bug-one-double-two-numbers](bug-one-double-two-numbers.md): Two spellings of one double were unequal.
+- [bug-signs-after-a-hyphen](bug-signs-after-a-hyphen.md): `visualc++` missed "Visual-C++".
 
 ### Imports
 
@@ -483,6 +528,15 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-resume-edited-row](bug-resume-edited-row.md): Resuming stored an edited row a second time.
 - [bug-resume-swaps-users-ids](bug-resume-swaps-users-ids.md): A resumed import gave one user another user's subscription.
 - [bug-wrapped-header-shifts-columns](bug-wrapped-header-shifts-columns.md): A heading with a line break shifted the columns.
+- [bug-dates-cannot-load](bug-dates-cannot-load.md): No option loaded ordinary dates.
+- [bug-export-ends-early](bug-export-ends-early.md): An export that ended early withdrew the rest.
+- [bug-export-written-anew](bug-export-written-anew.md): An export that was written anew during its load withdrew its own listings.
+- [bug-imported-values-are-texts](bug-imported-values-are-texts.md): Imported prices and tags were stored in forms that no filter matches.
+- [bug-loaders-clock-withdraws](bug-loaders-clock-withdraws.md): A load on a machine with a fast clock withdrew listings early.
+- [bug-misread-rows-withdraw](bug-misread-rows-withdraw.md): A load withdrew listings whose rows it had misread.
+- [bug-sold-listings-stay](bug-sold-listings-stay.md): A nightly load left sold listings live.
+- [bug-stalled-load-undoes-later](bug-stalled-load-undoes-later.md): A load that stalled undid a later one.
+- [bug-unchanged-listings-alert](bug-unchanged-listings-alert.md): A nightly load alerted for listings that had not changed.
 
 ### Clients and the live page
 
@@ -508,6 +562,34 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-unsubscribes-behind-posts](bug-unsubscribes-behind-posts.md): A client's unsubscribes waited behind its refused posts.
 - [bug-wide-watch-behind-nginx](bug-wide-watch-behind-nginx.md): A wide watch failed behind a default nginx.
 - [bug-wide-watch-on-slow-link](bug-wide-watch-on-slow-link.md): A wide watch never begins on a slow uplink.
+- [bug-clients-alter-values](bug-clients-alter-values.md): The clients changed floats, NaN and invalid dates.
+- [bug-full-store-blocks-withdrawals](bug-full-store-blocks-withdrawals.md): A client could not withdraw posts from a full store.
+- [bug-given-up-write-lands-late](bug-given-up-write-lands-late.md): A write that a client had given up undid its later ones.
+- [bug-kafka-replaced-worker](bug-kafka-replaced-worker.md): A replaced Connect worker wrote over its successor.
+- [bug-kafka-settings-and-keys](bug-kafka-settings-and-keys.md): The manual's connector applied aborted transactions, and merged binary keys.
+- [bug-listener-exception-hangs](bug-listener-exception-hangs.md): A checked exception ended a Java stream, and `done()` never said so.
+- [bug-live-page-misleads](bug-live-page-misleads.md): The live page misled in small ways.
+- [bug-null-key-withdraws-twice](bug-null-key-withdraws-twice.md): JavaScript's `withdraw(id, null)` had no key.
+- [bug-proxy-answer-taken-for-fact](bug-proxy-answer-taken-for-fact.md): A proxy's 404 said that a live post was gone.
+- [bug-resend-after-412](bug-resend-after-412.md): The clients stored a write twice, by answering a 412.
+
+### Clocks, expiry and erasure
+
+- [bug-confirmed-listing-vanishes](bug-confirmed-listing-vanishes.md): A listing vanished just after a `PUT` had confirmed it.
+- [bug-erasure-deletes-last-copies](bug-erasure-deletes-last-copies.md): Erasure deleted the only copies of the store.
+- [bug-erasure-holes](bug-erasure-holes.md): Removed posts outlasted `erase_seconds` on running nodes, in silence.
+- [bug-expired-post-alerts](bug-expired-post-alerts.md): Posts that had expired entered results, and alerted users.
+- [bug-fast-store-clock](bug-fast-store-clock.md): A clock that was once fast kept withdrawn posts on disk.
+- [bug-slow-backup-clock](bug-slow-backup-clock.md): A slow clock, or a bad bit, made a converted store expire early.
+- [bug-slow-gateway-clock](bug-slow-gateway-clock.md): One gateway's slow clock removed confirmed posts.
+- [bug-slow-leader-clock](bug-slow-leader-clock.md): The leader's slow clock stopped all expiry, in a healthy cluster.
+
+### Access
+
+- [bug-error-repeats-token](bug-error-repeats-token.md): An error repeated a misplaced token.
+- [bug-owners-can-be-guessed](bug-owners-can-be-guessed.md): Any subscribe token could collect users' locations and end their searches.
+- [bug-revoked-token-finishes-request](bug-revoked-token-finishes-request.md): A revoked token finished the requests that it had opened.
+- [bug-unreadable-tokens-stay](bug-unreadable-tokens-stay.md): A token that was removed from an unreadable file kept its access.
 
 ### Alerts and running nodes
 
@@ -525,3 +607,9 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-up-overwrites-cluster-file](bug-up-overwrites-cluster-file.md): `up` overwrote the operator's cluster file.
 - [bug-up-with-drained-gateway](bug-up-with-drained-gateway.md): `up` never said `ready` beside a drained gateway or an absent node.
 - [bug-up-with-own-settings](bug-up-with-own-settings.md): `up` failed with a certificate or a heap of the user's choice.
+- [bug-gate-passes-late-run](bug-gate-passes-late-run.md): The bench passed a run with a wait of 6.7 s.
+- [bug-healthy-without-listed-nodes](bug-healthy-without-listed-nodes.md): `healthy` was true without nodes that the cluster file listed.
+- [bug-joined-node-has-default-settings](bug-joined-node-has-default-settings.md): A node that joined with `--log` ran on the default settings.
+- [bug-old-store-out-of-reach](bug-old-store-out-of-reach.md): A store of 0.4.0 counted as out of reach during an upgrade.
+- [bug-store-drain-never-ends](bug-store-drain-never-ends.md): The restart in turn stopped at the first store node.
+- [bug-target-label-silences-alerts](bug-target-label-silences-alerts.md): A scrape target's `node` label silenced the alerts about nodes.
