@@ -60,7 +60,7 @@ public final class LevelMark {
   private boolean tryToWrite(int level) {
     try {
       write(folder, level);
-      LOG.info("{} is now at format level {}", folder, level);
+      LOG.debug("{} is now at format level {}", folder, level);
       return true;
     } catch (IOException e) {
       if (!warned) {
