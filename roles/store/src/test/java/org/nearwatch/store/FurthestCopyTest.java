@@ -6,6 +6,7 @@ import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimDisk;
 
 /** A copy that has seen more is never dropped for, or replaced by, one that has seen less. */
@@ -65,6 +66,66 @@ class FurthestCopyTest {
 
     rig.restartOn("s1", sound);
     LeapTest.checkEachAndGoOn(rig);
+  }
+
+  @Test
+  @KnownBug(
+      value = "a passing read error on the furthest copy's checkpoint lets a stale copy win",
+      failsWith = "[staler copies fetched over the furthest]")
+  void anUnreadCheckpointDoesNotLetAStalerCopyWin() {
+    LeapTest.leaveBehind(rig, "s0");
+    rig.machine("s1").kill();
+    SimDisk disk = rig.machine("s1").disk();
+    disk.failReads("shard-0");
+    rig.start("s1");
+
+    rig.forceRecoveryFrom(behind);
+    rig.start("s0");
+    rig.world.runFor(30_000);
+    disk.failReads(null);
+    rig.await("the copies", () -> rig.figure("s1", "shards_live") == Rig.SHARDS);
+
+    assertThat(rig.figure("s1", "copies_fetched_total"))
+        .as("staler copies fetched over the furthest")
+        .isZero();
+    LeapTest.checkEachAndGoOn(rig);
+  }
+
+  @Test
+  @KnownBug(
+      value =
+          "copies that are remade from a whole feed beat the further one that an operator chose",
+      failsWith = "[live shards of the further copy]")
+  void anOperatorCanChooseTheFurtherCopyThoughTheFeedIsWhole() {
+    Rig whole = new Rig(1, "a", "b", "c");
+    whole.await("a plan", () -> whole.plan().hasStore());
+    // While a holder has no checkpoint, the log keeps its whole feed.
+    whole.machine("s2").kill();
+    whole.machine("s2").replaceDisk(new SimDisk());
+    whole.churn(60);
+    whole.world.runFor(5000);
+    whole.machine("s0").kill();
+    Rig.LogImage early = whole.imageOfLog();
+    whole.churn(60);
+    whole.world.runFor(5000);
+    whole.machine("s1").kill();
+    whole.forceRecoveryFrom(early);
+    whole.start("s0");
+    whole.await("the staler copy", () -> whole.figure("s0", "shards_live") == Rig.SHARDS);
+    whole.start("s1");
+    whole.awaitProblem("s1: it keeps its copy");
+    assertThat(whole.oldestPosition()).isZero();
+
+    whole.giveUpCopies("s0", 0, 1, 2, 3);
+    whole.world.runFor(10_000);
+    whole.forceRecoveryFrom(whole.imageOfLog());
+    whole.start("s2");
+    whole.world.runFor(Rig.LIMIT_MILLIS);
+
+    assertThat(whole.figure("s1", "shards_live"))
+        .as("live shards of the further copy")
+        .isEqualTo(Rig.SHARDS);
+    LeapTest.checkEachAndGoOn(whole);
   }
 
   @Test
