@@ -16,3 +16,6 @@ Holding it only once the queue outgrows the free space was not chosen, since the
 
 **Seed 5921** was listed with them, as a cluster with full disks that did not heal in time. It passes on 0.4.0 unchanged, with the same history each time, and with filters and with a store. It also
 passes on 52c2eeed and 4a98631c, shortly before. So its number or its commit was noted wrongly, and that failure is unexplained.
+
+**A second way in.** The test later failed with each body mended twice, after other changes had shifted its timing. A body that has been mended is in no file until its write ends, so it could be missed and
+mended again before the disk had refused anything. `BodyStore` now remembers what it has mended since its last file.

@@ -1,5 +1,7 @@
 package org.nearwatch.matcher.disk;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -80,6 +82,9 @@ public final class BodyStore {
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
 
   private final Provenance provenance;
+
+  /** Mended since the last file was written. A look at the files still misses them. */
+  private final LongSet mendedUnwritten = new LongOpenHashSet();
 
   /** No file or sealed buffer has a later body, so copies that keep up need look in none. */
   private long sealedThrough;
@@ -162,7 +167,7 @@ public final class BodyStore {
 
   /** Stores a record if it is {@link #missing}, whatever the files claim, and says if it was. */
   public boolean mend(long position, byte[] data, int from, int length) {
-    boolean wanted = missing.remove(position);
+    boolean wanted = missing.remove(position) && (shedding || mendedUnwritten.add(position));
     if (wanted) {
       add(position, data, from, length);
     }
@@ -358,6 +363,7 @@ public final class BodyStore {
     shedding = true;
     shedThrough = Math.max(shedThrough, Math.max(sealedThrough, open.lastPosition()));
     unwritten.clear();
+    mendedUnwritten.clear();
     unwrittenBytes = 0;
     stocked = new BodyBuffer();
     retireOpen();
@@ -441,6 +447,7 @@ public final class BodyStore {
     failing = false;
     replace(List.of(), List.of(segment));
     unwritten.removeFirst();
+    mendedUnwritten.clear();
     unwrittenBytes -= buffer.bytes();
     buffersWritten++;
     forgetOldBuffers();
