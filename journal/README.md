@@ -283,6 +283,7 @@ The rest is by subject: [the whole system](#the-whole-system),
 - [speed-work-kept](speed-work-kept.md): Keeping the speed work that came with the fixes for full disks.
 - [full-load](full-load.md): The first run with 40 million subscriptions, which fell behind. **Superseded** by [large-runs](large-runs.md).
 - [thirty-matchers-and-eight-machines](thirty-matchers-and-eight-machines.md): The new delivery at full size, with faults in a surge, and the aims that it misses. **Superseded** by [eight-machines-hold](eight-machines-hold.md), for the figures.
+- [cost-of-fixes-0.5](cost-of-fixes-0.5.md): What the fixes of 0.5.0 cost.
 
 ## Bugs, one by one
 
@@ -361,6 +362,8 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-restore-after-recovery-remade](bug-restore-after-recovery-remade.md): A restore lost what an earlier recovery had kept.
 - [bug-take-back-drops-kept-writes](bug-take-back-drops-kept-writes.md): Taking a recovery back lost writes from before it.
 - [bug-unproven-matcher-folder](bug-unproven-matcher-folder.md): An old matcher folder was trusted without proof.
+- [bug-choosing-further-copy](bug-choosing-further-copy.md): Choosing the further copy of a shard can leave it with none (open).
+- [bug-unread-checkpoint-loses-furthest](bug-unread-checkpoint-loses-furthest.md): A read error on the furthest copy lets a stale one win a recovery (open).
 
 ### Backups and restores
 
