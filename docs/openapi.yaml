@@ -798,7 +798,7 @@ components:
     Fence: { type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._:-]{0,127}@[0-9]{1,16}$", description: A source and a position. }
     Strings: { type: array, items: { type: string } }
     Expiry: { type: string, format: date-time, description: When the post leaves. It needs a store. }
-    LifeEnd: { type: string, format: date-time, description: "When `post_lifetime_seconds` removes the post. An equal put does not renew it." }
+    LifeEnd: { type: string, format: date-time, description: "When `post_lifetime_seconds` removes the post. An equal put renews it." }
     Value: { type: [number, boolean, string], description: A string has at most 128 bytes. }
     Attributes: { type: object, maxProperties: 32, additionalProperties: { $ref: "#/components/schemas/Value" } }
     Range:

@@ -2,21 +2,25 @@
 
 **Found by** a review of the manual.
 
-**How it showed.** With `post_lifetime_seconds`, an equal `PUT` got 200 and did not renew the expiry. Nothing showed that expiry, so the listing could leave a second later with no warning.
+**How it showed.** With `post_lifetime_seconds`, an equal `PUT` got 200 and did not renew the expiry, so the listing could leave a second later.
+
+**First answer.** The answers to a `PUT` and a `GET` were given `lifetime_expires_at`. That ended the silence, and the listing still left. The field stays. It is not called `expires_at`, since a program that reads a post and puts it back would then change it.
+
+Only the last of these was built, so the others have no numbers.
 
 | Option | Why it lost |
 |---|---|
-| An equal `PUT` replaces the post | Every nightly load would alert everybody again |
-| It does so once half the life is gone | The same for half the listings, and the rest still leave sooner than the sender thinks |
-| A renewal record, and the store files the post again at its old position | A search runs beside the loop, on the runs that there were when it began. It would find the old doc gone and not see the new one, and give a wrong result |
-| A renewal is a doc of its own | The post stays first in its segment's table of expiries, so each start and each rewrite would look up millions of them before it found one that is due |
-| The renewed times are kept on the heap and in the checkpoint | About 1 GB for 100 million listings that are sent nightly, written every 90 s |
-| **The answer names the time** | Chosen |
+| An equal `PUT` replaces the post, always or after half its life | Nightly loads would alert people again |
+| The store files the post again at its old position | A search runs beside the loop, on the runs that there were when it began. It would find the old doc gone and not see the new one |
+| The renewed times are kept on the heap and in the checkpoint | About 1 GB for 100 million listings, written every 90 s. A segment that is mended from its records would lose them |
+| **A renewal is a doc of its own** | Chosen. Checkpoints, merges, digests, backups and mending carry it like any other |
 
-These were worked through against the code, and only the last was built.
+The last had been turned down once: the post stays first in its segment's table of expiries, so each start would look up millions of posts before it found one that is due. One bit for each post answers that.
+The checkpoint saves it, and a rewrite drops the void entries. The bit is only a shortcut. A due post without it is looked up, so a mended segment, which has none, is still right.
 
-**Fix.** The answer to a `PUT`, a put line and a `GET` has `lifetime_expires_at`. It is not called `expires_at`, since a program that reads a post and puts it back would then change it. Both clients' receipts have it, and a load names the first such time. A sender who wants more gives an `expires_at`.
+**Fix.** The gateway adds a renewal to the edit if its time is later than the one that the store gave. In the feed it is a note with content, which routers and matchers already pass over. It holds a hash of the id, and nothing that needs erasing.
+Its row among the retry keys settles two races. A sweep that was read before it leaves that post out. And a second renewal that was read before it is stale, so the store can take the last one as the longest without reading the old record, which may be damaged.
 
-**Test.** `EditorTest.eachPutIsToldWhenTheClustersLifetimeWillRemoveItsPost`.
+**Tests.** `WrongClocksTest.anEqualPutRenewsTheLifetime` failed before. Also `aRenewedPostKeepsItsPosition…` there, `EditsTest.trapASweepThatWasReadBeforeARenewalLeavesThatPost`, `ContentsTest.soTheyDoWhilePostsAreRenewed` and `EditorTest.anEqualPutRenewsALifetimeButNeverShortensIt`.
 
-**Cost.** 50 bytes in such answers. The listing still leaves at that time: this ends the silence, and not the rule.
+**Cost.** Format level 2. Such a `PUT` takes two positions for one. By the layout, a renewed post takes 81 more bytes on each copy's disk, and as much heap as one more record. Nothing was timed.

@@ -138,8 +138,7 @@ final class Outcomes {
       }
       if (firstLifeEnd != null) {
         err.println(
-            "unchanged rows leave from %s on, since a load does not renew post_lifetime_seconds; to keep them, give them an expires_at"
-                .formatted(firstLifeEnd));
+            "unchanged rows leave from %s on, by post_lifetime_seconds".formatted(firstLifeEnd));
       }
     }
   }

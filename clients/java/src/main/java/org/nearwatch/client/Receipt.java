@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param replaced the position of the post that a put replaced, or 0
  * @param removed whether a withdrawal found a live post
  * @param lifetimeExpiresAt when the cluster's {@code post_lifetime_seconds} removes a put's post,
- *     which an equal put does not renew; otherwise null
+ *     unless an equal put renews it; otherwise null
  */
 public record Receipt(
     String id,

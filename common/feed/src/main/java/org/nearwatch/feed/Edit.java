@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
+import org.nearwatch.core.record.Renewal;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
@@ -14,16 +15,18 @@ import org.nearwatch.core.wire.WireWriter;
  *
  * <pre>
  *   kind  leads:1  readAt  whether it has an id  [idKey:8 idCheck:8]  kept  count  remove ...  post
+ *   [renewal]
  * </pre>
  *
  * @param readAt the position at which the store's answer was true
  * @param id whose live posts were exactly those that are removed or kept. Without one this is a
- *     <em>sweep</em>, which removes whichever of its posts are still live, and is never stale for
+ *     <em>sweep</em>, which removes whichever of its posts are still due, and is never stale for
  *     another write
  * @param leads whether the later writes of its request must not overtake it. If it is stale, the
  *     new ones among them are too
  * @param kept the position of the live post, if the edit leaves that as it is; otherwise 0
  * @param removes oldest first
+ * @param renewal a {@link Renewal} of the kept post
  */
 public record Edit(
     long readAt,
@@ -31,7 +34,11 @@ public record Edit(
     boolean leads,
     long kept,
     List<byte[]> removes,
-    byte @Nullable [] post) {
+    byte @Nullable [] post,
+    byte @Nullable [] renewal) {
+  /** The format level from which an edit may go on past its post. */
+  public static final int LEVEL = 2;
+
   /** A position that no feed reaches. */
   static final long UNREAD = Long.MAX_VALUE;
 
@@ -46,6 +53,16 @@ public record Edit(
    * @param old the position of the newest post that it removed, or of the one that it kept; or 0
    */
   public record Effect(boolean changed, long old) {}
+
+  public Edit(
+      long readAt,
+      @Nullable Name id,
+      boolean leads,
+      long kept,
+      List<byte[]> removes,
+      byte @Nullable [] post) {
+    this(readAt, id, leads, kept, removes, post, null);
+  }
 
   /** Removes posts that have expired, or whose id has a newer one. */
   public static Edit sweep(long readAt, List<byte[]> removes) {
@@ -68,7 +85,8 @@ public record Edit(
       out.i64(id.key).i64(id.check);
     }
     out.varint(kept).list(removes, (remove, _) -> out.bytes(remove));
-    return out.bytes(post == null ? new byte[0] : post).toBytes();
+    out.bytes(post == null ? new byte[0] : post);
+    return (renewal == null ? out : out.bytes(renewal)).toBytes();
   }
 
   /** Throws {@link MalformedException} unless the bytes are an edit that a log can apply. */
@@ -80,7 +98,11 @@ public record Edit(
     long kept = in.varlong();
     List<byte[]> removes = in.list(WireReader::bytes);
     byte[] post = in.bytes();
+    byte[] renewal = in.hasMore() ? in.bytes() : null;
     boolean sound = !in.hasMore() && kept >= 0 && kept <= readAt;
+    sound &=
+        renewal == null
+            || (Renewal.is(renewal, 0, renewal.length) && Renewal.post(renewal, 0) == kept);
     long last = 0;
     for (byte[] remove : removes) {
       Records.check(Records.REMOVE, remove, 0, remove.length);
@@ -94,7 +116,7 @@ public record Edit(
     if (!sound || (id == null && (kept > 0 || post.length > 0))) {
       throw new MalformedException("an edit contradicts itself");
     }
-    return new Edit(readAt, id, leads, kept, removes, post.length == 0 ? null : post);
+    return new Edit(readAt, id, leads, kept, removes, post.length == 0 ? null : post, renewal);
   }
 
   /** Throws {@link MalformedException} unless the bytes are a write that a log may be sent. */

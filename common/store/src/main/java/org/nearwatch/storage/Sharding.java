@@ -10,7 +10,11 @@ public final class Sharding {
 
   /** The shard of every post with this id, which is not empty. */
   public static int ofId(byte[] id, int shards) {
-    return Shard.of(Records.idHash(id), shards);
+    return ofIdHash(Records.idHash(id), shards);
+  }
+
+  public static int ofIdHash(long hash, int shards) {
+    return Shard.of(hash, shards);
   }
 
   /** The shard of a post. Those that have no id are spread like subscribes. */

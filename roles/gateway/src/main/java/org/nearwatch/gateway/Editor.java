@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.ToIntFunction;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Removal;
+import org.nearwatch.core.record.Renewal;
 import org.nearwatch.feed.Edit;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Outcome.Status;
@@ -69,6 +71,7 @@ final class Editor {
   private final Store store;
   private final ToIntFunction<byte[]> shardOf;
   private final LongSupplier feedEnd;
+  private final IntSupplier level;
   private final LongPredicate mayBeAbandoned;
   private long racesLost;
   private long heldBytes;
@@ -81,11 +84,13 @@ final class Editor {
       Store store,
       ToIntFunction<byte[]> shardOf,
       LongSupplier feedEnd,
+      IntSupplier level,
       LongPredicate mayBeAbandoned) {
     this.loop = loop;
     this.store = store;
     this.shardOf = shardOf;
     this.feedEnd = feedEnd;
+    this.level = level;
     this.mayBeAbandoned = mayBeAbandoned;
   }
 
@@ -119,12 +124,17 @@ final class Editor {
     return turn - now;
   }
 
-  private static Edit edit(Write.Draft draft, List<Stored> live, long readAt, boolean leads) {
+  private Edit edit(Write.Draft draft, List<Stored> live, long readAt, boolean leads) {
     byte[] post = draft.post();
     if (post != null
         && live.size() == 1
         && RecordJson.haveSameFields(post, live.getFirst().record())) {
-      return new Edit(readAt, draft.name(), leads, live.getFirst().position(), List.of(), null);
+      Stored kept = live.getFirst();
+      long expiry = PostFacts.expiresAtMillis(post, 0);
+      boolean renews =
+          level.getAsInt() >= Edit.LEVEL && expiry > PostFacts.expiresAtMillis(kept.record(), 0);
+      byte[] renewal = renews ? Renewal.of(kept.position(), draft.id(), expiry) : null;
+      return new Edit(readAt, draft.name(), leads, kept.position(), List.of(), null, renewal);
     }
     var reason = post == null ? Removal.Reason.WITHDRAWN : Removal.Reason.REPLACED;
     List<byte[]> removes = new ArrayList<>(live.size());
@@ -233,7 +243,7 @@ final class Editor {
             index, "the id has " + live.size() + " long posts, of which the older are about to go");
       } else {
         Edit edit = edit(draft(index), live, readAt, index < run.size() - 1);
-        lifeEnds.put(outcomes.size() + index, LifeEnd.of(edit, live));
+        lifeEnds.put(outcomes.size() + index, LifeEnd.of(draft(index), edit, live));
         hold(index, edit, first);
       }
     }

@@ -139,12 +139,18 @@ public final class GatewayNode implements Node {
     delivery = newDelivery.get();
     store = new StoreClient(env, STORE_PATIENCE_MILLIS);
     storeLag = new StoreLag(cluster.settings());
-    editor =
-        new Editor(loop, store::lookUp, store::shardOf, writer::position, writer::mayBeAbandoned);
     time = new TimeOfDay(loop);
     expiries = new Expiries(time, cluster.settings());
     plans = new PlanFollower(env, cluster.logAddresses(), this::follow, this::startOver);
     roster = new RosterClient(env, cluster);
+    editor =
+        new Editor(
+            loop,
+            store::lookUp,
+            store::shardOf,
+            writer::position,
+            () -> plans.plan().level(),
+            writer::mayBeAbandoned);
     plans.relayWhile(roster::isCutOff);
     pages = new FeedPages(env, cluster.logAddresses(), writer);
     defaultReads = new WaitingReads(loop);

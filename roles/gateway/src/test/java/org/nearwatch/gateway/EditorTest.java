@@ -17,9 +17,14 @@ import org.junit.jupiter.api.Test;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
+import org.nearwatch.core.plan.PlanChange;
+import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
+import org.nearwatch.core.record.Renewal;
+import org.nearwatch.core.wire.FormatLevel;
+import org.nearwatch.feed.Edit;
 import org.nearwatch.feed.FeedWriter;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
@@ -47,6 +52,7 @@ class EditorTest {
   private final Map<Long, byte[]> live = new TreeMap<>();
   private long end;
   private int mostLive;
+  private int level = FormatLevel.FIRST;
   private long lifeEndMillis;
   private String unreachableId = "";
 
@@ -59,6 +65,10 @@ class EditorTest {
                     live.put(position, Arrays.copyOfRange(data, at, at + length));
                   } else if (Records.kind(data, at) == Records.REMOVE) {
                     assertThat(live.remove(Removal.post(data, at))).isNotNull();
+                  } else if (Renewal.is(data, at, length)) {
+                    live.compute(
+                        Renewal.post(data, at),
+                        (_, post) -> PostFacts.expiring(post, Renewal.expiresAtMillis(data, at)));
                   }
                   mostLive = Math.max(mostLive, live.size());
                   end = position;
@@ -105,6 +115,27 @@ class EditorTest {
     lifeEndMillis = 0;
     String own = put("a", "one").replace("{", "{'expires_at':'2099-01-01T00:00:00Z',");
     assertThat(gateway.run(own, keyed)).noneMatch(answer -> answer.contains("lifetime"));
+  }
+
+  @Test
+  void anEqualPutRenewsALifetimeButNeverShortensIt() {
+    raiseLevel();
+    var gateway = new Gateway(1);
+    String keyed = put("a", "one").replace("{", "{'key':'k',");
+    String receipt = "{'id':'a','position':3,%s'duplicate':true}";
+    String renewed = receipt.formatted("'lifetime_expires_at':'1970-01-01T00:00:03Z',");
+    lifeEndMillis = 1000;
+    gateway.run(put("a", "one"));
+
+    lifeEndMillis = 3000;
+    assertThat(gateway.run(keyed)).containsExactly(renewed);
+    lifeEndMillis = 2000;
+    assertThat(gateway.run(put("a", "one"))).containsExactly(renewed);
+    lifeEndMillis = 4000;
+    assertThat(gateway.run(keyed)).as("a retry").containsExactly(renewed);
+    lifeEndMillis = 0;
+    assertThat(gateway.run(put("a", "one"))).containsExactly(receipt.formatted(""));
+    assertThat(PostFacts.expiresAtMillis(live.get(3L), 0)).isEqualTo(PostFacts.NEVER);
   }
 
   @Test
@@ -263,6 +294,11 @@ class EditorTest {
     return IntStream.range(0, LONG_POSTS).mapToObj(i -> withdraw("p" + i)).toArray(String[]::new);
   }
 
+  private void raiseLevel() {
+    level = Edit.LEVEL;
+    log.propose(new PlanChange(1, List.of(new Step.SetLevel(level))));
+  }
+
   private static String post(String id) {
     return put(id, "old").replace("'put'", "'post'");
   }
@@ -296,6 +332,7 @@ class EditorTest {
               this::lookUp,
               id -> Arrays.hashCode(id) & 3,
               writer::position,
+              () -> level,
               writer::mayBeAbandoned);
     }
 

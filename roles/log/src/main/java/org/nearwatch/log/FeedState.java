@@ -469,8 +469,12 @@ final class FeedState {
     if (!recent.reachBackTo(read) || (id != null && recent.overtook(edit, id, read))) {
       return Verdict.STALE;
     }
+    byte[] renewal = edit.renewal();
+    if (renewal != null) {
+      append(RecentWrites.keyOfRenewal(edit.kept()), 0, 0, 0, 0, renewal, 0, renewal.length);
+    }
     long before = ordinal;
-    recent.stillLive(edit.removes(), read).forEach(this::storeRemove);
+    recent.stillDue(edit.removes(), read).forEach(this::storeRemove);
     byte[] post = edit.post();
     if (id != null && post != null) {
       storePost(RecentWrites.keyOfPut(id), id.check(), 0, post, 0, post.length);

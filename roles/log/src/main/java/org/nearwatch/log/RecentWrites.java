@@ -9,13 +9,15 @@ import org.nearwatch.feed.Edit;
  * What has happened to posts since the store was read, told from the {@link RetryKeys}.
  *
  * <p>Every record has a row there. A post that came with no lookup is found by its id already. The
- * row of an edit's post gets a key from its id too, and that of a remove from the position that it
- * names. So the log needs no further memory, file or audit for this, and a lookup may be as old as
- * the retry window.
+ * row of an edit's post gets a key from its id too, and that of a remove or a renewal from the
+ * position that it names. So the log needs no further memory, file or audit for this, and a lookup
+ * may be as old as the retry window.
  */
 final class RecentWrites {
   private static final long PUT = 0x7075745f706f7374L;
   private static final long REMOVED = 0x72656d6f7665645fL;
+
+  private static final long RENEWED = 0x72656e657765645fL;
 
   private final RetryKeys keys;
 
@@ -33,6 +35,11 @@ final class RecentWrites {
     return Terms.mix(post ^ REMOVED);
   }
 
+  /** The same for its renewal. */
+  static long keyOfRenewal(long post) {
+    return Terms.mix(post ^ RENEWED);
+  }
+
   /** Whether all records after this ordinal are remembered. */
   boolean reachBackTo(long ordinal) {
     return ordinal >= keys.oldest() - 1;
@@ -42,17 +49,22 @@ final class RecentWrites {
     return keys.find(keyOfRemove(post), 0, afterOrdinal) != RetryKeys.ABSENT;
   }
 
-  /** The removes whose posts have not been removed since. */
-  List<byte[]> stillLive(List<byte[]> removes, long afterOrdinal) {
-    return removes.stream().filter(each -> !removed(Removal.post(each, 0), afterOrdinal)).toList();
+  private boolean changed(long post, long afterOrdinal) {
+    return removed(post, afterOrdinal)
+        || keys.find(keyOfRenewal(post), 0, afterOrdinal) != RetryKeys.ABSENT;
+  }
+
+  /** The removes whose posts have been neither removed nor renewed since. */
+  List<byte[]> stillDue(List<byte[]> removes, long afterOrdinal) {
+    return removes.stream().filter(each -> !changed(Removal.post(each, 0), afterOrdinal)).toList();
   }
 
   /** Whether the id's live posts may no longer be those that the edit names. */
   boolean overtook(Edit edit, Edit.Name id, long afterOrdinal) {
     return keys.find(id.key(), id.check(), afterOrdinal) != RetryKeys.ABSENT
         || keys.find(keyOfPut(id), id.check(), afterOrdinal) != RetryKeys.ABSENT
-        || (edit.kept() > 0 && removed(edit.kept(), afterOrdinal))
-        || stillLive(edit.removes(), afterOrdinal).size() < edit.removes().size();
+        || (edit.kept() > 0 && changed(edit.kept(), afterOrdinal))
+        || stillDue(edit.removes(), afterOrdinal).size() < edit.removes().size();
   }
 
   /**

@@ -23,6 +23,7 @@ import org.nearwatch.core.record.Fill;
 import org.nearwatch.core.record.Reach;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
+import org.nearwatch.core.record.Renewal;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.Widen;
 import org.nearwatch.feed.Edit;
@@ -66,6 +67,27 @@ class EditsTest {
         .containsExactly(Records.REMOVE, Records.POST, Records.NOTE);
     assertThat(made.position()).isEqualTo(end);
     assertThat(tickOf.get(old + 1)).isEqualTo(tickOf.get(end));
+  }
+
+  @Test
+  void trapASweepThatWasReadBeforeARenewalLeavesThatPost() {
+    foundStore();
+    long renewed = append(post("a")).position();
+    long other = append(post("b")).position();
+    long read = end;
+
+    assertThat(append(renew("a", read, renewed)).effect())
+        .isEqualTo(new Edit.Effect(false, renewed));
+    assertThat(append(renew("a", read, renewed)).status())
+        .as("it may be the shorter")
+        .isEqualTo(STALE);
+    append(sweep(read, renewed, other));
+
+    assertThat(records.values())
+        .filteredOn(record -> record[0] == Records.REMOVE)
+        .map(record -> Removal.post(record, 0))
+        .containsExactly(other);
+    assertThat(append(renew("b", read, other)).status()).isEqualTo(STALE);
   }
 
   @Test
@@ -254,6 +276,12 @@ class EditsTest {
   private static Write keep(String id, long readAt, long live) {
     Write write = draft(id, null, null);
     return write.as(new Edit(readAt, write.draft().name(), false, live, List.of(), null));
+  }
+
+  private static Write renew(String id, long readAt, long live) {
+    Write write = draft(id, null, null);
+    byte[] renewal = Renewal.of(live, write.draft().id(), 1000);
+    return write.as(new Edit(readAt, write.draft().name(), false, live, List.of(), null, renewal));
   }
 
   private Write sweep(long readAt, long... posts) {

@@ -18,6 +18,7 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Losses;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
+import org.nearwatch.core.record.Renewal;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.feed.FeedCheck;
 import org.nearwatch.feed.FeedReader;
@@ -145,6 +146,13 @@ final class FeedFollowers {
           changes.change(
               Sharding.ofSubscribe(Records.target(data, at), count),
               contents -> contents.unsubscribe(Records.key(data, at, position)));
+      case Records.NOTE -> {
+        if (Renewal.is(data, at, length)) {
+          changes.change(
+              Sharding.ofIdHash(Renewal.idHash(data, at), count),
+              contents -> contents.renew(position, Arrays.copyOfRange(data, at, at + length)));
+        }
+      }
       default -> {}
     }
   }

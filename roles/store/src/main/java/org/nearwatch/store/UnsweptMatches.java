@@ -3,7 +3,6 @@ package org.nearwatch.store;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
-import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.storage.StoredMatch;
 import org.nearwatch.store.index.Contents;
 
@@ -27,8 +26,7 @@ final class UnsweptMatches {
   void review(Contents contents, long overdueMillis) throws IOException {
     if (!unread.isEmpty() && hasExpired(contents, overdueMillis)) {
       for (long position : unread) {
-        byte[] post = contents.body(position);
-        long expiry = post == null ? PostFacts.NEVER : PostFacts.expiresAtMillis(post, 0);
+        long expiry = contents.expiryOf(position);
         awaitedMillis = expiry <= overdueMillis ? Math.max(awaitedMillis, expiry) : awaitedMillis;
       }
     }

@@ -15,8 +15,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.plan.Extent;
+import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Reach;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Renewal;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.storage.Pins;
@@ -39,6 +41,7 @@ class ContentsTest {
   private int files;
   private long pauses;
   private int asked;
+  private boolean renews;
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4})
@@ -75,6 +78,24 @@ class ContentsTest {
     assertThat(merges).isGreaterThan(3);
     assertThat(pauses).isGreaterThan(5000);
     assertThat(found).isGreaterThan(5000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void soTheyDoWhilePostsAreRenewed(int seed) throws IOException {
+    renews = true;
+    answersEqualBruteForceThroughCheckpointsMergesAndRestarts(seed);
+
+    // A mended segment does not know which of its posts are renewed.
+    Image image = checkpoint();
+    image.parts().forEach(part -> part.renewed().clear());
+    contents = Contents.open(0, image, disk);
+    check();
+    for (long post : truth.live.keySet()) {
+      contents.removePost(post);
+    }
+    assertThat(contents.digest()).as("no renewal outlives its post").isZero();
+    assertThat(contents.subscribes()).isZero();
   }
 
   @Test
@@ -260,6 +281,11 @@ class ContentsTest {
         long gone = truth.anyLive();
         truth.live.remove(gone);
         contents.removePost(gone);
+      } else if (renews && random.nextInt(3) == 0 && !truth.live.isEmpty()) {
+        long post = truth.anyLive();
+        Truth.Draft renewed = truth.live.get(post).until(truth.draft().expiry());
+        truth.live.put(post, renewed);
+        contents.renew(position, Renewal.of(post, renewed.id().getBytes(UTF_8), renewed.expiry()));
       } else {
         truth.live.put(position, truth.draft());
         contents.add(position, truth.live.get(position).record());
@@ -290,12 +316,14 @@ class ContentsTest {
       List<Stored> posts = contents.lookUp(id.getBytes(UTF_8));
       assertThat(positions(posts)).isEqualTo(truth.positionsOf(post -> post.id().equals(id)));
       for (Stored post : posts) {
+        byte[] body = contents.body(post.position());
         assertThat(post.record())
             .isEqualTo(truth.live.get(post.position()).record())
-            .isEqualTo(contents.body(post.position()));
+            .isEqualTo(
+                renews ? PostFacts.expiring(body, contents.expiryOf(post.position())) : body);
       }
     }
-    long now = random.nextInt(50);
+    long now = random.nextInt(renews ? 1000 : 50);
     List<Stored> expired = new ArrayList<>();
     contents.visitExpired(now, expired::add);
     assertThat(positions(expired).stream().sorted().toList())

@@ -47,6 +47,10 @@ final class Truth {
       return Records.post(latE7, lonE7, all.getBytes(UTF_8), facts, body);
     }
 
+    Draft until(long millis) {
+      return new Draft(id, latE7, lonE7, words, barred, price, millis);
+    }
+
     boolean mentions(String keyword) {
       int word = 0;
       for (int at = 0; at < words.length(); at++) {

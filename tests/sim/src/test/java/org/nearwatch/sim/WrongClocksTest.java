@@ -13,7 +13,6 @@ import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.Problem;
-import org.nearwatch.testkit.KnownBug;
 
 /** No one host's clock removes a post or keeps it, and a wrong one is named. */
 class WrongClocksTest {
@@ -119,9 +118,6 @@ class WrongClocksTest {
   }
 
   @Test
-  @KnownBug(
-      value = "an equal put keeps the old post, with its expiry",
-      failsWith = "the post that was put again")
   void anEqualPutRenewsTheLifetime() {
     byte[] id = {'1'};
     Write put = Write.draft(id, Bazaar.lamp(1).record(), null, id);
@@ -136,9 +132,36 @@ class WrongClocksTest {
         .hasSize(1);
   }
 
+  @Test
+  void aRenewedPostKeepsItsPositionThroughARestartAndLeavesALifetimeAfterItsLastPut() {
+    byte[] id = {'1'};
+    Write put = Write.draft(id, Bazaar.lamp(1).record(), null, id);
+    Subscription older = bazaar.subscribe(/* existing= */ false);
+    long post = bazaar.write(put) - 1;
+    Subscription younger = bazaar.subscribe(/* existing= */ false);
+    long sentAt = 0;
+    for (int night = 0; night < 3; night++) {
+      bazaar.world.runFor(LIFETIME_MILLIS * 3 / 4);
+      sentAt = bazaar.world.nowMillis();
+      bazaar.write(put);
+    }
+    bazaar.world.runFor(2000);
+    cluster.all(Role.STORE).forEach(node -> cluster.machine(node).cutPower());
+    bazaar.heal();
+
+    assertThat(bazaar.result(older)).containsExactly(post);
+    assertThat(bazaar.result(younger)).isEmpty();
+    assertThat(bazaar.result(bazaar.subscribe(/* existing= */ true))).containsExactly(post);
+    assertLeavesALifetimeAfter(1, sentAt);
+  }
+
   private void assertLivesItsTime(int lamp) {
     long sentAt = bazaar.world.nowMillis();
     bazaar.write(Bazaar.lamp(lamp));
+    assertLeavesALifetimeAfter(lamp, sentAt);
+  }
+
+  private void assertLeavesALifetimeAfter(int lamp, long sentAt) {
     String id = Integer.toString(lamp);
     bazaar.await("its expiry", () -> bazaar.feed.liveAt(id, bazaar.feed.end()).isEmpty());
     assertThat(bazaar.world.nowMillis() - sentAt)

@@ -20,13 +20,13 @@ import org.nearwatch.core.wire.WireWriter;
  *   plan         kind  a PlanChange
  *   remove       as its post to the end of the words, then a {@link Removal}
  *   widen, fill  kind  group:4, then see {@link Widen} and {@link Fill}
- *   note         kind
+ *   note         kind, or a {@link Renewal}
  * </pre>
  *
  * <p>The log fills in a subscribe's anchor and lane, and the group of both it and an unsubscribe.
  * The words are as {@link Terms} describes. A bit of the kind's byte says that {@link PostFacts} or
  * {@link SubscribeFacts} follow them, after a length of two bytes. Only gateways read a body, but
- * for a post's {@link #id}. A note only takes a position, at which the log keeps an answer.
+ * for a post's {@link #id}. A bare note only takes a position, at which the log keeps an answer.
  *
  * <p>The accessors take the record's offset, and trust a record that {@link #check} has passed.
  */
@@ -308,7 +308,7 @@ public final class Records {
           case REMOVE -> isWorded(data, at, length) && Removal.isSound(data, at, length);
           case WIDEN -> !Widen.read(data, at, length).entries().isEmpty();
           case FILL -> !Fill.read(data, at, length).entries().isEmpty();
-          case NOTE -> length == 1;
+          case NOTE -> length == 1 || Renewal.is(data, at, length);
           default -> false;
         };
     if (!sound) {

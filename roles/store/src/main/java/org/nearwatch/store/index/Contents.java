@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.plan.Extent;
 import org.nearwatch.core.plan.Losses;
+import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Renewal;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Terms;
@@ -44,6 +46,7 @@ public final class Contents {
   /** Oldest first: segments, then tails that are being written, and last the tail that grows. */
   private final List<Run> runs = new ArrayList<>();
 
+  private final Renewals renewals = new Renewals(runs);
   private final LongSortedSet superseded;
   private Tail.Buffers spare = new Tail.Buffers();
   private Tail tail = newTail();
@@ -79,6 +82,7 @@ public final class Contents {
       for (Image.Part part : image.parts()) {
         IndexSegment segment = IndexSegment.open(disk, part.file());
         segment.states = States.unpack(part.packedStates());
+        segment.states.renewed.or(part.renewed());
         contents.runs.add(contents.runs.size() - 1, segment);
       }
       if (image.digest() == 0) {
@@ -174,9 +178,33 @@ public final class Contents {
     count(Records.kind(record, 0), position, 1);
   }
 
+  /** Adds a {@link Renewal} in the place of any that its post has, if that is live. */
+  public void renew(long position, byte[] renewal) throws IOException {
+    long post = Renewal.post(renewal, 0);
+    Renewals.Found older = renewals.of(post);
+    for (Run run : runs) {
+      int doc = run.find(post);
+      if (doc >= 0 && run.states.isLive(doc) && run.kind(doc) == Records.POST) {
+        run.states.renewed.set(doc);
+        addBeside(position, renewal);
+        break;
+      }
+    }
+    end(older);
+  }
+
+  private void end(Renewals.@Nullable Found renewal) {
+    if (renewal != null) {
+      renewal.run().states.remove(renewal.doc());
+      count(Records.NOTE, renewal.position(), -1);
+    }
+  }
+
   /** Removes the post at a position, if it is live. */
   public void removePost(long position) throws IOException {
+    Renewals.Found renewal = renewals.of(position);
     remove(Records.POST, position);
+    end(renewal);
   }
 
   private void remove(byte kind, long position) throws IOException {
@@ -209,7 +237,7 @@ public final class Contents {
   private void count(byte kind, long position, int change) {
     digest += change * Terms.mix(position);
     posts += kind == Records.POST ? change : 0;
-    subscribes += kind == Records.POST ? 0 : change;
+    subscribes += kind == Records.SUBSCRIBE ? change : 0;
   }
 
   /** A removed record is kept until the second call after its removal, and then until a rewrite. */
@@ -228,12 +256,23 @@ public final class Contents {
     return null;
   }
 
-  /** The live posts that have an id, oldest first. */
+  /** When the post at a position expires, if it is kept. */
+  public long expiryOf(long position) throws IOException {
+    byte[] post = body(position);
+    return post == null
+        ? PostFacts.NEVER
+        : PostFacts.expiresAtMillis(renewals.applyTo(new Stored(position, post)).record(), 0);
+  }
+
+  /** The live posts that have an id, oldest first, with their expiries as renewed. */
   public List<Stored> lookUp(byte[] id) throws IOException {
     long hash = Key.hash(id);
     List<Stored> found = new ArrayList<>();
     var _ = visit(Key.ID, hash, 0, hash, found::add);
     found.removeIf(post -> !Arrays.equals(Records.id(post.record(), 0, post.record().length), id));
+    for (int i = 0; i < found.size(); i++) {
+      found.set(i, renewals.applyTo(found.get(i)));
+    }
     return found;
   }
 
@@ -251,15 +290,34 @@ public final class Contents {
     return visit(Key.EXPIRY, fromMillis, 0, wallMillis, visitor);
   }
 
+  /** The post that leaves when a doc expires, unless it was renewed since or cannot be read. */
+  private @Nullable Stored expiringWith(Run run, int doc) throws IOException {
+    byte[] record = renewals.expiryHolds(run, doc) ? recordIfSound(run, doc) : null;
+    if (record == null) {
+      return null;
+    }
+    return run.kind(doc) == Records.POST
+        ? new Stored(run.position(doc), record)
+        : postIfSound(Renewal.post(record, 0));
+  }
+
+  private @Nullable Stored postIfSound(long position) throws IOException {
+    for (Run run : runs) {
+      int doc = run.find(position);
+      byte[] record = doc < 0 ? null : recordIfSound(run, doc);
+      if (record != null) {
+        return new Stored(position, record);
+      }
+    }
+    return null;
+  }
+
   /** The same for the live posts whose id a later post has taken, even one that has since left. */
   public boolean visitSuperseded(Predicate<Stored> visitor) throws IOException {
     for (long position : superseded) {
-      for (Run run : runs) {
-        int doc = run.find(position);
-        byte[] record = doc < 0 ? null : recordIfSound(run, doc);
-        if (record != null && !visitor.test(new Stored(position, record))) {
-          return false;
-        }
+      Stored post = postIfSound(position);
+      if (post != null && !visitor.test(post)) {
+        return false;
       }
     }
     return true;
@@ -295,8 +353,11 @@ public final class Contents {
           most,
           (_, doc) -> {
             if (run.states.isLive(doc)) {
-              byte[] record = key == Key.EXPIRY ? recordIfSound(run, doc) : run.record(doc);
-              goesOn[0] = record == null || visitor.test(new Stored(run.position(doc), record));
+              Stored next =
+                  key == Key.EXPIRY
+                      ? expiringWith(run, doc)
+                      : new Stored(run.position(doc), run.record(doc));
+              goesOn[0] = next == null || visitor.test(next);
             }
             return goesOn[0];
           });
@@ -336,10 +397,10 @@ public final class Contents {
     public Image image() {
       List<Image.Part> parts = new ArrayList<>();
       for (SegmentFile file : segments.sources()) {
-        parts.add(new Image.Part(file, segments.states.get(parts.size()).packed()));
+        parts.add(new Image.Part(file, segments.states.get(parts.size())));
       }
       if (tails.segment != null) {
-        parts.add(new Image.Part(tails.segment.file, tails.carried.packed()));
+        parts.add(new Image.Part(tails.segment.file, tails.carried));
       }
       return new Image(postsThen, subscribesThen, supersededThen, List.copyOf(parts), digestThen);
     }

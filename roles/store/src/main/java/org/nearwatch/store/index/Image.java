@@ -1,5 +1,6 @@
 package org.nearwatch.store.index;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
 import org.nearwatch.core.wire.WireReader;
@@ -16,8 +17,16 @@ import org.nearwatch.core.wire.WireWriter;
 public record Image(long posts, long subscribes, long[] superseded, List<Part> parts, long digest) {
   public static final Image EMPTY = new Image(0, 0, new long[0], List.of(), 0);
 
-  /** A segment, and the states of its docs at two bits each. */
-  public record Part(SegmentFile file, byte[] packedStates) {}
+  /**
+   * A segment, and the states of its docs at two bits each.
+   *
+   * @param renewed see {@link States#renewed}. Those of all parts follow the digest
+   */
+  public record Part(SegmentFile file, byte[] packedStates, BitSet renewed) {
+    Part(SegmentFile file, States states) {
+      this(file, states.packed(), states.renewed);
+    }
+  }
 
   public List<SegmentFile> files() {
     return parts.stream().map(Part::file).toList();
@@ -30,7 +39,7 @@ public record Image(long posts, long subscribes, long[] superseded, List<Part> p
         subscribes,
         superseded,
         parts.stream()
-            .map(part -> new Part(part.file.named(names.get()), part.packedStates))
+            .map(part -> new Part(part.file.named(names.get()), part.packedStates, part.renewed))
             .toList(),
         digest);
   }
@@ -42,14 +51,28 @@ public record Image(long posts, long subscribes, long[] superseded, List<Part> p
       out.bytes(part.packedStates);
     }
     out.i64(digest);
+    for (Part part : parts) {
+      long[] renewed = part.renewed.toLongArray();
+      out.longs(renewed, renewed.length);
+    }
   }
 
   public static Image read(WireReader in) {
-    return new Image(
-        in.varlong(),
-        in.varlong(),
-        in.longs(),
-        in.list(_ -> new Part(new SegmentFile(in.string(), in.i64(), in.varlong()), in.bytes())),
-        in.hasMore() ? in.i64() : 0);
+    Image image =
+        new Image(
+            in.varlong(),
+            in.varlong(),
+            in.longs(),
+            in.list(
+                _ ->
+                    new Part(
+                        new SegmentFile(in.string(), in.i64(), in.varlong()),
+                        in.bytes(),
+                        new BitSet())),
+            in.hasMore() ? in.i64() : 0);
+    if (in.hasMore()) {
+      image.parts.forEach(part -> part.renewed.or(BitSet.valueOf(in.longs())));
+    }
+    return image;
   }
 }

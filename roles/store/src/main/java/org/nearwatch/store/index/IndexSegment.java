@@ -21,7 +21,7 @@ import org.nearwatch.core.wire.WireReader;
  *   the {@link TermPostings}
  *   the {@link CodeColumns}
  *   format  time  docs  first and last position  offset of rows  tables  words  columns  boxes  ids
- *       which docs are subscribes
+ *       which docs are subscribes  [which are renewals, if any is]
  *   the length of that last line:4
  * </pre>
  */
@@ -52,8 +52,12 @@ final class IndexSegment extends Run {
   private final KeyTable[] tables = new KeyTable[Key.ALL.size()];
   private final IdFilter ids;
   private final BitSet subscribes;
+  private final BitSet renewals;
 
-  /** So many of the first entries in the table of expiries are known to be of removed docs. */
+  /**
+   * So many of the first entries in the table of expiries are known to be of removed or renewed
+   * docs.
+   */
   private int expiriesPassed;
 
   private IndexSegment(SegmentFile file, DiskFile handle) throws IOException {
@@ -77,6 +81,8 @@ final class IndexSegment extends Run {
     boxes = BoxTree.read(size, footer);
     ids = new IdFilter(footer.longs());
     subscribes = BitSet.valueOf(footer.longs());
+    hasRenewals = footer.hasMore();
+    renewals = hasRenewals ? BitSet.valueOf(footer.longs()) : new BitSet();
     states = States.allLive(size);
   }
 
@@ -137,7 +143,9 @@ final class IndexSegment extends Run {
 
   @Override
   byte kind(int doc) {
-    return subscribes.get(doc) ? Records.SUBSCRIBE : Records.POST;
+    return subscribes.get(doc)
+        ? Records.SUBSCRIBE
+        : renewals.get(doc) ? Records.NOTE : Records.POST;
   }
 
   @Override
@@ -158,7 +166,7 @@ final class IndexSegment extends Run {
     KeyTable table = tables[key.ordinal()];
     while (key == Key.EXPIRY
         && expiriesPassed < table.size()
-        && !states.isLive(table.value(in, expiriesPassed))) {
+        && !states.mayExpire(table.value(in, expiriesPassed))) {
       expiriesPassed++;
     }
     int low = Math.max(table.first(in, least), key == Key.EXPIRY ? expiriesPassed : 0);

@@ -3,14 +3,16 @@ package org.nearwatch.store.index;
 import java.util.List;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Renewal;
 import org.nearwatch.core.record.SubscribeFacts;
+import org.nearwatch.core.record.Terms;
 
 /** What records can be found by, other than their words. The order is part of the format. */
 enum Key {
   POSITION,
-  /** The hash of a post's id. */
+  /** The hash of a post's id, or of the position that a renewal names. */
   ID,
-  /** The time of day at which a post expires. */
+  /** The time of day at which a post or a renewal expires. */
   EXPIRY,
   /** The hash of a subscribe's owner. */
   OWNER,
@@ -25,6 +27,9 @@ enum Key {
   static final long NONE = PostFacts.NEVER;
 
   long of(long position, byte[] record) {
+    if (Records.kind(record, 0) == Records.NOTE) {
+      return ofRenewal(position, record);
+    }
     boolean isPost = Records.kind(record, 0) == Records.POST;
     return switch (this) {
       case POSITION -> position;
@@ -34,6 +39,19 @@ enum Key {
       case SUBSCRIBE -> isPost ? NONE : position;
       case PIN -> isPost ? NONE : PinScan.keyOf(Records.key(record, 0, position));
     };
+  }
+
+  private long ofRenewal(long position, byte[] renewal) {
+    return switch (this) {
+      case POSITION -> position;
+      case ID -> hash(Renewal.post(renewal, 0));
+      case EXPIRY -> Renewal.expiresAtMillis(renewal, 0);
+      case OWNER, SUBSCRIBE, PIN -> NONE;
+    };
+  }
+
+  static long hash(long position) {
+    return Terms.mix(position) & ~1L;
   }
 
   /** It is never {@link #NONE}. */

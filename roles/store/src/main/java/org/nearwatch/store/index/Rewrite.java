@@ -2,9 +2,10 @@ package org.nearwatch.store.index;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
@@ -74,8 +75,9 @@ public final class Rewrite {
       copyDocs(passes.stream().map(Run.Pass::docs).toList(), writer);
       writer.finish(
           wallMillis,
-          key -> renumbered(passes, pass -> pass.table(key), key == Key.POSITION),
-          renumbered(passes, Run.Pass::postings, /* removedToo= */ false));
+          key ->
+              renumbered(run -> table(passes.get(run), states.get(run), key), key == Key.POSITION),
+          renumbered(run -> passes.get(run).postings(), /* removedToo= */ false));
       length = out.length();
     } finally {
       for (Run.Pass pass : passes) {
@@ -103,10 +105,12 @@ public final class Rewrite {
     }
   }
 
-  private Sorted renumbered(
-      List<Run.Pass> passes, Function<Run.Pass, Sorted> part, boolean removedToo)
-      throws IOException {
-    Sorted.Merged all = new Sorted.Merged(passes.stream().map(part).toList());
+  private static Sorted table(Run.Pass pass, States states, Key key) {
+    return key == Key.EXPIRY ? pass.table(key).without(states.renewed) : pass.table(key);
+  }
+
+  private Sorted renumbered(IntFunction<Sorted> ofRun, boolean removedToo) throws IOException {
+    Sorted.Merged all = new Sorted.Merged(IntStream.range(0, runs.size()).mapToObj(ofRun).toList());
     int[][] byRun = numbers.toArray(int[][]::new);
     int least = removedToo ? LEFT_OUT + 1 : 0;
     return new Sorted() {
@@ -142,7 +146,7 @@ public final class Rewrite {
     };
   }
 
-  /** Gives the written segment the removals that have come meanwhile. */
+  /** Gives the written segment the removals and renewals that have come meanwhile. */
   void catchUp() {
     IndexSegment written = Objects.requireNonNull(segment);
     written.states = carried.copy();
@@ -151,6 +155,9 @@ public final class Rewrite {
       States now = runs.get(run).states;
       now.forEachChange(
           states.get(run), doc -> written.states.take(Math.max(to[doc], ~to[doc]), now, doc));
+      BitSet renewed = (BitSet) now.renewed.clone();
+      renewed.andNot(states.get(run).renewed);
+      renewed.stream().forEach(doc -> written.states.renewed.set(to[doc]));
     }
   }
 

@@ -57,6 +57,7 @@ abstract sealed class Run permits Tail, IndexSegment {
 
   States states = States.allLive(0);
 
+  boolean hasRenewals;
   private int users = 1;
 
   /** It then stays open for one more {@link #close}. */

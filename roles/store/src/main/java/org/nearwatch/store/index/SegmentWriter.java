@@ -18,6 +18,7 @@ final class SegmentWriter {
   private final long[] positions;
   private final BoxTree boxes;
   private final BitSet subscribes = new BitSet();
+  private final BitSet renewals = new BitSet();
   private final ColumnWriter columns = new ColumnWriter();
   private final double[] vector = new double[3];
   private int docs;
@@ -46,6 +47,8 @@ final class SegmentWriter {
     out.next().raw(record, 0, record.length);
     if (Records.kind(record, 0) == Records.SUBSCRIBE) {
       subscribes.set(docs);
+    } else if (Records.kind(record, 0) == Records.NOTE) {
+      renewals.set(docs);
     } else if (live) {
       Sphere.unitVector(latE7, lonE7, vector, 0);
       boxes.add(docs, vector, position);
@@ -73,6 +76,10 @@ final class SegmentWriter {
     footer.longs(ids.cells(), ids.cells().length);
     long[] kinds = subscribes.toLongArray();
     footer.longs(kinds, kinds.length);
+    if (!renewals.isEmpty()) {
+      kinds = renewals.toLongArray();
+      footer.longs(kinds, kinds.length);
+    }
     out.next().raw(footer.array(), 0, footer.size()).i32(footer.size());
     out.finish();
   }

@@ -1,6 +1,7 @@
 package org.nearwatch.store.index;
 
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,21 @@ abstract class Sorted {
     key = nextKey;
     doc = nextDoc;
     return true;
+  }
+
+  final Sorted without(BitSet docs) {
+    Sorted all = this;
+    return new Sorted() {
+      @Override
+      boolean next() throws IOException {
+        while (all.next()) {
+          if (!docs.get(all.doc)) {
+            return take(all.key, all.doc);
+          }
+        }
+        return false;
+      }
+    };
   }
 
   /** The passes over several runs, as one. Of equal keys, an earlier run's come first. */

@@ -1,6 +1,7 @@
 package org.nearwatch.store.index;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.IntConsumer;
 
 /** Two bits for each of a run's docs: live, removed, removed before the last ageing, or gone. */
@@ -14,6 +15,12 @@ final class States {
 
   private byte[] packed;
   private int gone;
+
+  /**
+   * Posts whose entries in the table of expiries are known to be void. It only spares looking for
+   * their {@link Renewals}, so it may lack any.
+   */
+  final BitSet renewed = new BitSet();
 
   private States(byte[] packed, int gone) {
     this.packed = packed;
@@ -34,7 +41,9 @@ final class States {
   }
 
   States copy() {
-    return new States(packed.clone(), gone);
+    States copy = new States(packed.clone(), gone);
+    copy.renewed.or(renewed);
+    return copy;
   }
 
   /** For another thread, which may or may not see later changes. */
@@ -50,6 +59,10 @@ final class States {
 
   boolean isLive(int doc) {
     return of(doc) == 0;
+  }
+
+  boolean mayExpire(int doc) {
+    return isLive(doc) && !renewed.get(doc);
   }
 
   boolean isGone(int doc) {

@@ -59,10 +59,13 @@ final class Tail extends Run {
     Key.ALL.forEach(key -> keys(key).add(key.of(position, record)));
     if (Records.kind(record, 0) == Records.POST) {
       Sphere.unitVector(Records.latE7(record, 0), Records.lonE7(record, 0), own.vectors, 3 * doc);
-      own.ids.add(Long.hashCode(keys(Key.ID).getLong(doc)), doc);
-      firstExpiry = Math.min(firstExpiry, keys(Key.EXPIRY).getLong(doc));
       IndexTerms.ofPost(record, term -> own.postings.add(term, doc));
     }
+    if (Records.kind(record, 0) != Records.SUBSCRIBE) {
+      own.ids.add(Long.hashCode(keys(Key.ID).getLong(doc)), doc);
+      firstExpiry = Math.min(firstExpiry, keys(Key.EXPIRY).getLong(doc));
+    }
+    hasRenewals |= Records.kind(record, 0) == Records.NOTE;
   }
 
   /** The heap that it takes. */

@@ -1,0 +1,61 @@
+package org.nearwatch.store.index;
+
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.record.PostFacts;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Renewal;
+import org.nearwatch.storage.Stored;
+
+/**
+ * Finds the {@link Renewal} of a post. That is a doc of its own, which is live until the post is
+ * removed or renewed again, and stands for the post in the table of expiries.
+ */
+record Renewals(List<Run> runs) {
+  /** A live renewal. */
+  record Found(Run run, int doc, long position) {}
+
+  /** It reads no record, so a damaged one does not stop the feed. */
+  @Nullable Found of(long post) throws IOException {
+    long hash = Key.hash(post);
+    for (Run run : runs) {
+      int[] live = {-1};
+      if (run.hasRenewals) {
+        run.visit(
+            Key.ID,
+            hash,
+            0,
+            hash,
+            (_, doc) -> {
+              live[0] = (run.states.isLive(doc) && run.kind(doc) == Records.NOTE) ? doc : -1;
+              return live[0] < 0;
+            });
+      }
+      if (live[0] >= 0) {
+        return new Found(run, live[0], run.position(live[0]));
+      }
+    }
+    return null;
+  }
+
+  /** A post with the expiry that it has now. */
+  Stored applyTo(Stored post) throws IOException {
+    Found renewal = of(post.position());
+    if (renewal == null) {
+      return post;
+    }
+    long expiry = Renewal.expiresAtMillis(renewal.run.record(renewal.doc), 0);
+    return new Stored(post.position(), PostFacts.expiring(post.record(), expiry));
+  }
+
+  /** Whether a doc's entry in the table of expiries still holds. */
+  boolean expiryHolds(Run run, int doc) throws IOException {
+    if (run.states.mayExpire(doc)
+        && run.kind(doc) == Records.POST
+        && of(run.position(doc)) != null) {
+      run.states.renewed.set(doc);
+    }
+    return run.states.mayExpire(doc);
+  }
+}
