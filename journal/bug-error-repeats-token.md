@@ -6,14 +6,17 @@
 
 **Cause.** Errors quote what was wrong, and only the places where a token belongs were exempt. A path, a parameter's name and a header did the same.
 
-**Fix.** `TokenMask` goes over each error on its way out, so no single message has to think of it. It hides whatever has a read token's shape or follows `token=`, and each word of the URL and headers whose digest is a bearer
-token's.
+**Fix.** `TokenMask` goes over each error on its way out, so no single message has to think of it. It hides whatever has a read token's shape or follows `token=`, and each bearer token that stands whole anywhere in the text.
+That is found by a rolling hash of its letters and digits, since a URL turns `+` into a space and drops a last `=`.
 
-Quoted values are cut at 60 characters, so part of a token may show. Our first idea was to hide any text that begins like a known token. That would have let a caller without any token learn one letter by letter from the 404
-of a path. So a part is hidden only if the request holds the whole.
+Quoted values are cut at 60 characters, so part of a token may show. On a cluster with keys, only seven characters are kept of a word that was cut.
 
-**Left.** A bearer token that is not the request's own and stands only in its body, as the value of a field, is quoted like any other value. So is one of under 16 characters.
+**What failed.** Our first idea was to hide any text that begins like a known token. That would have let a caller without any token learn one letter by letter from the 404 of a path.
+The first fix that we built sought tokens among the words of the URL and the headers. A tester of the operator's tools then got three of 80 misplacements repeated: two were glued to other letters, and one was in a batch's body.
+The place to search was the error, and not the request.
 
-**Test.** `SecurityTest.noErrorRepeatsAMisplacedToken`.
+**Left.** A token with under 12 letters and digits is not hidden, since it could be one of the message's own words. `nearwatch keys` makes none so short.
 
-**Cost.** A few digests for each request that gets a 4xx other than 429.
+**Test.** `SecurityTest.noErrorRepeatsAMisplacedToken`, `noErrorRepeatsATokenThatIsGluedToOtherLetters` and `noErrorRepeatsATokenThatIsAnIdInABatch`.
+
+**Cost.** One pass over the text for each token, in each 4xx other than 429. With keys, an error shows less of a very long word.

@@ -23,11 +23,11 @@ public final class TokenFile {
    */
   static final int GRACE_SECONDS = 30;
 
-  private record Reading(Set<String> digests, long nanos) {}
+  private record Reading(Set<String> digests, List<TokenMask.Print> prints, long nanos) {}
 
   private final Path path;
   private final LongSupplier nanos;
-  private volatile Reading last = new Reading(Set.of(), 0);
+  private volatile Reading last = new Reading(Set.of(), List.of(), 0);
   private volatile @Nullable IOException failure;
 
   TokenFile(Path path, LongSupplier nanos) {
@@ -40,9 +40,12 @@ public final class TokenFile {
     Reading before = last;
     long began = nanos.getAsLong();
     try {
+      List<String> tokens = read(path);
       last =
           new Reading(
-              read(path).stream().map(TokenFile::digest).collect(toUnmodifiableSet()), began);
+              tokens.stream().map(TokenFile::digest).collect(toUnmodifiableSet()),
+              tokens.stream().map(TokenMask.Print::of).toList(),
+              began);
       failure = null;
     } catch (IOException e) {
       failure = e;
@@ -52,6 +55,10 @@ public final class TokenFile {
 
   Set<String> digests() {
     return last.digests();
+  }
+
+  List<TokenMask.Print> prints() {
+    return last.prints();
   }
 
   boolean held(String digest) {

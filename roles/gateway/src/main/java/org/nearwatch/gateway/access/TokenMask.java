@@ -1,15 +1,18 @@
 package org.nearwatch.gateway.access;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.nearwatch.gateway.Problem;
 
 /** Takes the tokens that a request has misplaced out of the errors that quote it. */
-public final class TokenMask {
+final class TokenMask {
   /*
-   * A bearer token has no fixed shape, so it is known by its digest, and only if the request has all
-   * of it. To mask whatever begins like a token would let a caller guess one letter by letter.
+   * A bearer token has no fixed shape, so it is sought anywhere in the error, and only whole. To
+   * mask whatever begins like a token would let a caller guess one letter by letter. Only its
+   * letters and digits count, since URLs and JSON respell the signs.
    */
 
   private static final String HIDDEN = "[token]";
@@ -18,39 +21,69 @@ public final class TokenMask {
   private static final Pattern EVIDENT =
       Pattern.compile("r1\\.\\d+\\.[\\w-]+|(?<=(?i:token)(=|%3D))[^\"\\s]+");
 
-  /** A token in base 64 may hold some of the signs that part a URL. */
-  private static final List<Pattern> SEPARATORS =
-      List.of(Pattern.compile("%\\p{XDigit}{2}|[^\\w-]"), Pattern.compile("[\\s\"',;&?]"));
+  /** A word that was cut short may end in most of a token, so little of it is shown. */
+  private static final Pattern CUT_WORD =
+      Pattern.compile("(?<![!#-~])([!#-~]{7})[!#-~]++(?=" + Problem.CUT + ")");
 
-  /** Anything shorter could be one of the message's own words. */
-  private static final int SHORTEST = 16;
+  /** Fewer letters could be the message's own words. */
+  private static final int SHORTEST = 12;
 
-  private final List<String> secrets;
+  private static final long BASE = 0x9e3779b97f4a7c15L;
 
-  /** Looks for bearer tokens in a request's URL and in its headers' values. */
-  public TokenMask(Tokens tokens, Stream<String> texts) {
-    secrets =
-        texts
-            .flatMap(text -> SEPARATORS.stream().flatMap(each -> each.splitAsStream(text)))
-            .filter(word -> word.length() >= SHORTEST)
-            .distinct()
-            .filter(tokens::knows)
-            .toList();
+  /** A token's rolling hash. Unlike a comparison of letters, its time says nothing of the token. */
+  record Print(int letters, long hash) {
+    static Print of(String token) {
+      int[] letters = lettersOf(token);
+      return new Print(letters.length, hashes(token, letters)[letters.length]);
+    }
   }
 
-  /** Whether a problem may repeat what its caller sent. Refusals under overload never do. */
-  public static boolean concerns(Problem problem) {
-    return problem.status() < 429;
-  }
+  private TokenMask() {}
 
-  public Problem over(Problem problem) {
+  static Problem over(Problem problem, List<Print> tokens) {
     String detail = problem.detail();
-    for (String secret : secrets) {
-      detail = detail.replace(secret, HIDDEN);
-      for (int cut = secret.length() - 1; cut > 0; cut--) {
-        detail = detail.replace(secret.substring(0, cut) + Problem.CUT, HIDDEN);
-      }
+    if (!tokens.isEmpty()) {
+      detail = CUT_WORD.matcher(without(tokens, detail)).replaceAll("$1");
     }
     return problem.saying(EVIDENT.matcher(detail).replaceAll(HIDDEN));
+  }
+
+  private static String without(List<Print> tokens, String text) {
+    int[] letters = lettersOf(text);
+    long[] hashes = hashes(text, letters);
+    var secret = new BitSet();
+    for (Print token : tokens) {
+      int length = token.letters();
+      long shift = LongStream.range(0, length).reduce(1, (power, _) -> power * BASE);
+      for (int end = length; length >= SHORTEST && end <= letters.length; end++) {
+        if (hashes[end] - hashes[end - length] * shift == token.hash()) {
+          secret.set(letters[end - length], letters[end - 1] + 1);
+        }
+      }
+    }
+    var masked = new StringBuilder(text);
+    for (int last = secret.length() - 1, first;
+        last >= 0;
+        last = secret.previousSetBit(first - 1)) {
+      first = secret.previousClearBit(last) + 1;
+      masked.replace(first, last + 1, HIDDEN);
+    }
+    return masked.toString();
+  }
+
+  /** Where a text has letters and digits. */
+  private static int[] lettersOf(String text) {
+    return IntStream.range(0, text.length())
+        .filter(at -> Character.isLetterOrDigit(text.charAt(at)))
+        .toArray();
+  }
+
+  /** The hash of each beginning of those letters, from the empty one on. */
+  private static long[] hashes(String text, int[] letters) {
+    long[] hashes = new long[letters.length + 1];
+    for (int i = 0; i < letters.length; i++) {
+      hashes[i + 1] = hashes[i] * BASE + text.charAt(letters[i]);
+    }
+    return hashes;
   }
 }

@@ -113,8 +113,12 @@ public final class Tokens {
     return new Caller(digest, Long.MAX_VALUE);
   }
 
-  boolean knows(String token) {
-    return !rightsOf(TokenFile.digest(token)).isEmpty();
+  /** The same problem, with no token in its text. Refusals under overload quote no request. */
+  public Problem takenOutOf(Problem problem) {
+    return problem.status() >= 429
+        ? problem
+        : TokenMask.over(
+            problem, files.values().stream().flatMap(each -> each.prints().stream()).toList());
   }
 
   private List<Right> rightsOf(String digest) {

@@ -22,7 +22,6 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -30,14 +29,12 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.gateway.HistoryGuard;
 import org.nearwatch.gateway.Problem;
 import org.nearwatch.gateway.access.Caller;
 import org.nearwatch.gateway.access.Pass;
 import org.nearwatch.gateway.access.Right;
-import org.nearwatch.gateway.access.TokenMask;
 import org.nearwatch.gateway.json.Answers;
 import org.nearwatch.gateway.json.JsonOut;
 import org.nearwatch.gateway.share.Payer;
@@ -77,7 +74,6 @@ final class Exchange {
   private long chargedBytes;
   private Payer payer;
   private @Nullable Pass pass;
-  private volatile @Nullable TokenMask mask;
   private boolean answered;
   private boolean isWriting;
 
@@ -123,14 +119,7 @@ final class Exchange {
   }
 
   Problem withoutTokens(Problem problem) {
-    if (!TokenMask.concerns(problem)) {
-      return problem;
-    }
-    if (mask == null) {
-      Stream<String> values = request.headers().entries().stream().map(Map.Entry::getValue);
-      mask = new TokenMask(shared.tokens(), Stream.concat(Stream.of(request.uri()), values));
-    }
-    return mask.over(problem);
+    return shared.tokens().takenOutOf(problem);
   }
 
   Payer payer() {

@@ -32,7 +32,6 @@ import org.nearwatch.core.io.Address;
 import org.nearwatch.gateway.access.Right;
 import org.nearwatch.runtime.Durably;
 import org.nearwatch.runtime.KeyMaker;
-import org.nearwatch.testkit.KnownBug;
 
 @Timeout(120)
 class SecurityTest {
@@ -178,10 +177,8 @@ class SecurityTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"?token", "?min_position=1"})
-  @KnownBug(
-      value = "a bearer token is masked only where it stands as a word of its own",
-      failsWith = "[the error's text]")
+  @ValueSource(
+      strings = {"?token", "?min_position=1", "?min_position=123456789012345678901234567890"})
   void noErrorRepeatsATokenThatIsGluedToOtherLetters(String query) throws Exception {
     String secret = longToken();
     String target = "/v1/subscriptions/" + id + query + secret;
@@ -192,9 +189,6 @@ class SecurityTest {
   }
 
   @Test
-  @KnownBug(
-      value = "a bearer token is masked only if it came in the URL or a header",
-      failsWith = "[the error's text]")
   void noErrorRepeatsATokenThatIsAnIdInABatch() throws Exception {
     String secret = longToken();
     String line = "{\"op\":\"unsubscribe\",\"id\":\"" + secret + "\"}\n";
