@@ -10,7 +10,7 @@
 
 **Wrong guess.** I first moved only empty lanes. But a few subscriptions stay in the lanes after any surge, so that would have helped only a cluster that never had one.
 
-**Test.** `RepairTest.aMatcherThatReturnsGetsItsShareOfTheLanesAgain`, which failed first. `theLanesAreEvenWhileThePlannerIsPaused`, a known bug, shows what is left.
+**Test.** `RepairTest.aMatcherThatReturnsGetsItsShareOfTheLanesAgain`, which failed first.
 
 **Cost.** A move for each lane that was displaced. It counts in `moves`.
 
@@ -33,5 +33,13 @@ A stuck matcher no longer chips a smaller lane either: its parts would never be 
 
 It was not run at full size.
 
-**Left.** A repair must put a lost matcher's lane beside another, and only a running planner undoes that. Parting them during a pause would break what a pause promises. The log could instead deal less to lanes that share a matcher,
+## They stayed piled while the planner was busy or paused
+
+**Cause.** A repair must put a lost matcher's lane beside another. `LaneSpread` came last in a round, and only in one with no other step, so any tuning put it off, and a pause stopped it.
+
+**Fix.** It now follows the repair, before the tuning and during a pause too. We had held that this would break what a pause promises. But a pause stops no repair, and these moves undo only what a repair did, as the parting of copies does.
+
+**Test.** `RepairTest.theLanesAreEvenWhileThePlannerIsPaused`, which failed first.
+
+**Left.** While a matcher is away there are more lanes' copies than matchers, so one matcher has two. The log could instead deal less to lanes that share a matcher,
 but that is a new version of the feed's rules for the sake of a delay, and I did not build it.

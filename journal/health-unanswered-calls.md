@@ -37,5 +37,5 @@ as loopback is taken at its word. A name with no address gave "cannot listen on 
 
 ## What is left
 
-- The planner does not move copies off a matcher that gateways cannot reach. Which end is at fault cannot be told from one failed path, so it is left to the operator.
+- The planner did not move copies off a matcher that gateways cannot reach. [It does now](bug-copies-stay-out-of-reach.md).
 - Nobody calls a gateway or a planner, so only the check at the start covers them. Raft's own ports are not covered, since Ratis dials those.

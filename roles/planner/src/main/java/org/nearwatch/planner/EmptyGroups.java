@@ -28,7 +28,8 @@ final class EmptyGroups {
 
   private EmptyGroups(Layout layout) {
     this.layout = layout;
-    matchers = layout.matchers.stream().filter(matcher -> !matcher.draining && matcher.up).toList();
+    matchers =
+        layout.matchers.stream().filter(matcher -> !matcher.isShunned() && matcher.up).toList();
     dealt = new int[layout.matchers.size()];
   }
 

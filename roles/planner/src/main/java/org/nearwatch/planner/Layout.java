@@ -159,7 +159,7 @@ final class Layout {
 
     for (Member member : plan.withRole(Role.MATCHER)) {
 
-      PlannedMatcher matcher = new PlannedMatcher(matchers.size(), member, plan);
+      PlannedMatcher matcher = new PlannedMatcher(matchers.size(), member, plan, liveness);
       LoadReport report = book.report(matcher.name);
       matcher.up = liveness.isUp(matcher.name);
       matcher.dead = liveness.isDead(matcher.name);

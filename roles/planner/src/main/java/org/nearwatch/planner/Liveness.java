@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.cluster.Signal;
@@ -31,6 +32,7 @@ final class Liveness {
   private static final long OUTAGE_PATIENCE_MILLIS = 60_000;
 
   private final Map<String, Long> downSince = new HashMap<>();
+  private final Map<String, Long> unreachedSince = new HashMap<>();
   private final Set<String> seenUp = new HashSet<>();
   private final Set<String> diskFailing = new HashSet<>();
   private long now = Long.MIN_VALUE / 2;
@@ -41,6 +43,7 @@ final class Liveness {
   void observe(Plan plan, Roster roster, long nowMillis) {
     if (nowMillis - now > LONGEST_GAP_MILLIS) {
       downSince.clear();
+      unreachedSince.clear();
     }
     now = nowMillis;
     downSince.keySet().retainAll(plan.members().keySet());
@@ -65,6 +68,38 @@ final class Liveness {
     if (2 * matchers.stream().filter(each -> !isUp(each.name())).count() > matchers.size()) {
       lastOutage = now;
     }
+    List<String> unreached = unreached(plan, roster);
+    unreachedSince.keySet().retainAll(unreached);
+    unreached.forEach(name -> unreachedSince.putIfAbsent(name, now));
+  }
+
+  /** A gateway that does not reach most matchers is itself at fault, and has no say. */
+  private List<String> unreached(Plan plan, Roster roster) {
+    Map<String, List<String>> callers = roster.unreached();
+    List<String> matchers = up(plan, Role.MATCHER).toList();
+    callers.keySet().retainAll(matchers);
+    List<String> witnesses =
+        up(plan, Role.GATEWAY)
+            .filter(
+                gateway ->
+                    2 * callers.values().stream().filter(each -> each.contains(gateway)).count()
+                        < matchers.size())
+            .toList();
+    return callers.entrySet().stream()
+        .filter(
+            each ->
+                2 * witnesses.stream().filter(each.getValue()::contains).count() > witnesses.size())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private Stream<String> up(Plan plan, Role role) {
+    return plan.withRole(role).stream().map(Member::name).filter(this::isUp);
+  }
+
+  /** Whether most gateways have called a matcher in vain for longer than a start takes. */
+  boolean isUnreached(String matcher) {
+    return now - unreachedSince.getOrDefault(matcher, now) >= STARTING_PATIENCE_MILLIS;
   }
 
   boolean isUp(String name) {

@@ -30,7 +30,13 @@ final class PlannedMatcher {
   final String name;
   final boolean draining;
 
-  /** It is draining, and enough zones and hosts have other matchers for its copies to go. */
+  /** It runs, but its copies are of no use to most gateways. */
+  final boolean unreached;
+
+  /**
+   * It is draining or unreached, and enough zones and hosts have other matchers for its copies to
+   * go.
+   */
   final boolean leaving;
 
   final List<PlannedGroup> groups = new ArrayList<>();
@@ -77,25 +83,30 @@ final class PlannedMatcher {
   /** It is overloaded, and none of its groups fits anywhere. */
   boolean stuck;
 
-  PlannedMatcher(int index, Member member, Plan plan) {
+  PlannedMatcher(int index, Member member, Plan plan, Liveness liveness) {
     this.index = index;
     this.member = member;
     name = member.name();
     draining = member.draining();
-    leaving = draining && Spread.needing(plan, member).isEmpty();
+    unreached = liveness.isUnreached(name);
+    leaving = isShunned() && Spread.needing(plan, member).isEmpty();
   }
 
   static List<NodeSpec> nodes(List<PlannedMatcher> matchers) {
     return matchers.stream().map(matcher -> matcher.member.node()).toList();
   }
 
+  boolean isShunned() {
+    return draining || unreached;
+  }
+
   boolean isWorking() {
-    return !dead && !draining;
+    return !dead && !isShunned();
   }
 
   /** Whether it may be given copies. */
   boolean isUsable() {
-    return reporting && !draining;
+    return reporting && !isShunned();
   }
 
   boolean canReceive() {

@@ -220,6 +220,9 @@ public final class Planner {
     layout.surging = surge;
     spareTime.grant(layout, now);
     new Repair(layout).run(orphans);
+    if (!surge) {
+      LaneSpread.run(layout);
+    }
     if (surge && !plan.paused()) {
       balance.run(layout, _ -> false, now);
       asks = splitting.run(layout, group -> group.lane == 0, _ -> false, now);
@@ -229,7 +232,6 @@ public final class Planner {
       EmptyGroups.addMissing(layout);
       annexing.run(layout, now);
       merging.run(layout, now);
-      LaneSpread.run(layout);
     }
     spareTime.settle(layout);
     boolean loaded = layout.meanLoad > 0 && !layout.lightestFirst.isEmpty();

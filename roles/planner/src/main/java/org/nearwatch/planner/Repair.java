@@ -157,7 +157,11 @@ final class Repair {
         return matcher.name
             + (matcher.dead
                 ? " is down"
-                : matcher.draining ? " is draining" : " did not load its copy");
+                : matcher.draining
+                    ? " is draining"
+                    : matcher.unreached
+                        ? " is out of the gateways' reach"
+                        : " did not load its copy");
       }
     }
     return "it has %d copies, and should have %d".formatted(group.matchers.size(), layout.copies);

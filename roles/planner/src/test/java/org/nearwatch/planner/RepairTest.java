@@ -12,7 +12,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Step;
-import org.nearwatch.testkit.KnownBug;
 
 class RepairTest {
   private static void assertIndependent(Rig rig) {
@@ -97,11 +96,6 @@ class RepairTest {
   }
 
   @Test
-  @KnownBug(
-      value =
-          "lanes that a repair has brought together stay so until the planner has had a quiet"
-              + " round",
-      failsWith = "elements not found: [\"m0\"]")
   void theLanesAreEvenWhileThePlannerIsPaused() {
     Rig rig = Rig.settled(6);
     rig.down.add("m0");
@@ -111,6 +105,39 @@ class RepairTest {
     rig.run(120);
 
     assertOneLaneEach(rig);
+  }
+
+  @Test
+  void aMatcherThatMostGatewaysCannotReachIsEmptiedUntilTheyCan() {
+    Rig rig = withThreeGateways();
+    rig.unreached.put("g0", List.of("m0"));
+    rig.run(120);
+    assertThat(rig.groupsOn("m0")).isNotEmpty();
+
+    rig.unreached.put("g1", List.of("m0"));
+    rig.await(120, "its copies to move", () -> rig.groupsOn("m0").isEmpty());
+    rig.run(30);
+    assertIndependent(rig);
+
+    rig.unreached.clear();
+    rig.await(120, "copies to return", () -> !rig.groupsOn("m0").isEmpty());
+  }
+
+  @Test
+  void gatewaysThatReachFewMatchersHoldUpNoRepair() {
+    Rig rig = withThreeGateways();
+    List.of("g0", "g1", "g2")
+        .forEach(each -> rig.unreached.put(each, List.of("m0", "m1", "m2", "m3", "m4")));
+    rig.run(60);
+    rig.down.add("m5");
+
+    rig.await(120, "the repair", () -> rig.groupsOn("m5").isEmpty());
+  }
+
+  private static Rig withThreeGateways() {
+    Rig rig = Rig.settled(6);
+    List.of("g0", "g1", "g2").forEach(each -> rig.join(each, Role.GATEWAY, "h0"));
+    return rig;
   }
 
   private static void assertOneLaneEach(Rig rig) {

@@ -52,6 +52,10 @@ final class Rig {
   private record Copy(String matcher, int group) {}
 
   final Set<String> down = new HashSet<>();
+
+  /** For a node, the matchers that it calls in vain. */
+  final Map<String, List<String>> unreached = new HashMap<>();
+
   final Set<String> neverDurable = new HashSet<>();
   final Set<String> diskFailing = new HashSet<>();
   final Set<String> neverLive = new HashSet<>();
@@ -168,6 +172,10 @@ final class Rig {
               .leader(node.name().equals("log0"))
               .position(Math.max(0, now - lagMillis(node.name())))
               .liveGroups(liveGroups(node))
+              .unanswered(
+                  plan.nodes(unreached.getOrDefault(node.name(), List.of())).stream()
+                      .map(NodeSpec::address)
+                      .toList())
               .build();
       long age = down.contains(node.name()) ? Roster.DOWN_AFTER_MILLIS : 0;
       roster.sightings().put(node.name(), new Roster.Sighting(status, age));

@@ -11,7 +11,6 @@ import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.delivery.ReadOutcome;
-import org.nearwatch.testkit.KnownBug;
 
 /** A matcher reports and matches as ever, but its copies are of no use to any gateway. */
 class UnreachedMatcherTest extends FourMatchers {
@@ -26,9 +25,6 @@ class UnreachedMatcherTest extends FourMatchers {
   }
 
   @Test
-  @KnownBug(
-      value = "the planner leaves copies on a matcher that no gateway reaches",
-      failsWith = "[the holders within reach]")
   void itsGroupsGetCopiesThatGatewaysReach() {
     add("other-gateway", Role.GATEWAY);
     begin(Settings.DEFAULTS);
