@@ -286,13 +286,22 @@ final class RatisRun {
 
   /** Whether this node leads, and has lately had an answer from that follower. */
   boolean isAnsweredBy(Peer follower) {
-    return division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
+    return followerCalls().stream()
         .filter(each -> each.getId().getId().toStringUtf8().equals(follower.id()))
         .anyMatch(each -> each.getLastRpcElapsedTimeMs() < Elections.PATIENCE_MILLIS);
   }
 
+  private List<ServerRpcProto> followerCalls() {
+    try {
+      return division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList();
+    } catch (IllegalStateException steppingDown) {
+      // Ratis stores a newer term before it changes its role, and asserts here that they agree.
+      return List.of();
+    }
+  }
+
   private List<String> followers() {
-    return division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
+    return followerCalls().stream()
         .map(ServerRpcProto::getId)
         .map(proto -> proto.getId().toStringUtf8())
         .toList();

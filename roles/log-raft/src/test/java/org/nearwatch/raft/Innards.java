@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.RaftServer;
@@ -127,6 +128,25 @@ final class Innards {
       }
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("Ratis has changed", e);
+    }
+  }
+
+  /**
+   * If this node leads, runs a step as if it had stored a newer term, and had not yet stepped down.
+   */
+  boolean whileBeingDeposed(Consumer<RatisRun> step) {
+    synchronized (division) {
+      Object leader = role("leaderState");
+      if (leader == null) {
+        return false;
+      }
+      RatisInternals.set(leader, "currentTerm", run.term() - 1);
+      try {
+        step.accept(run);
+        return true;
+      } finally {
+        RatisInternals.set(leader, "currentTerm", run.term());
+      }
     }
   }
 
