@@ -2,9 +2,10 @@ package org.nearwatch.feed;
 
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
@@ -30,20 +31,27 @@ public final class Testimony implements LinkHandler {
   /** A node that has just started reads its checkpoints first. A lost machine refuses no call. */
   private static final long PATIENCE_MILLIS = 5000;
 
-  private final Set<Link> awaited = new LinkedHashSet<>();
+  /**
+   * What came of asking.
+   *
+   * @param answers the word of each node that gave one
+   * @param silent the nodes that took the call, but did not say what they have seen
+   */
+  public record Heard(List<List<History>> answers, List<Address> silent) {}
+
+  private final Map<Link, Address> awaited = new LinkedHashMap<>();
+  private final List<Address> silent = new ArrayList<>();
   private final List<List<History>> answers = new ArrayList<>();
-  private final Consumer<List<List<History>>> done;
+  private final Consumer<Heard> done;
   private final Loop.Timer patience;
 
-  private Testimony(Env env, Collection<Address> stores, Consumer<List<List<History>>> done) {
+  private Testimony(Env env, Collection<Address> stores, Consumer<Heard> done) {
     this.done = done;
     patience = env.loop().schedule(PATIENCE_MILLIS, this::end);
-    stores.forEach(store -> awaited.add(env.network().connect(store, SERVICE, this)));
+    stores.forEach(store -> awaited.put(env.network().connect(store, SERVICE, this), store));
   }
 
-  /** Later gives the word of each node that has answered. */
-  public static void gather(
-      Env env, Collection<Address> stores, Consumer<List<List<History>>> done) {
+  public static void gather(Env env, Collection<Address> stores, Consumer<Heard> done) {
     var _ = new Testimony(env, stores, done);
   }
 
@@ -59,23 +67,29 @@ public final class Testimony implements LinkHandler {
   }
 
   @Override
+  public void onOpen(Link link) {
+    silent.add(Objects.requireNonNull(awaited.get(link)));
+  }
+
+  @Override
   public void onMessage(Link link, WireReader in) {
     answers.add(in.list(_ -> new History(Runs.read(in), in.list(Losses.Gap::read), in.varlong())));
+    silent.remove(awaited.get(link));
     link.close();
     onClosed(link);
   }
 
   @Override
   public void onClosed(Link link) {
-    if (awaited.remove(link) && awaited.isEmpty()) {
+    if (awaited.remove(link) != null && awaited.isEmpty()) {
       end();
     }
   }
 
   private void end() {
     patience.cancel();
-    awaited.forEach(Link::close);
+    awaited.keySet().forEach(Link::close);
     awaited.clear();
-    done.accept(answers);
+    done.accept(new Heard(answers, silent));
   }
 }

@@ -1,5 +1,7 @@
 package org.nearwatch.raft;
 
+import static java.util.stream.Collectors.joining;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,23 +77,31 @@ final class TailInquest implements FeedRehearsal.Entries {
     Testimony.gather(
         env,
         stores,
-        answers -> {
+        heard -> {
           if (store.without().isEmpty()) {
             over = true;
-          } else if (answers.isEmpty()) {
-            if (trouble == null) {
-              LOG.error(NO_WITNESS);
+          } else if (heard.answers().isEmpty() || !heard.silent().isEmpty()) {
+            String why = heard.silent().isEmpty() ? NO_WITNESS : silenceOf(heard.silent());
+            if (!why.equals(trouble)) {
+              LOG.error(why);
             }
-            trouble = NO_WITNESS;
+            trouble = why;
             env.loop().schedule(ASK_AGAIN_MILLIS, () -> ask(stores));
           } else if (trouble != null) {
             // The others that were started with this one may know more.
             trouble = null;
             env.loop().schedule(RaftConsensus.GONE_AFTER_MILLIS, () -> ask(stores));
           } else {
-            replica.rehearse(this, _ -> judge(answers.stream().flatMap(List::stream).toList()));
+            replica.rehearse(
+                this, _ -> judge(heard.answers().stream().flatMap(List::stream).toList()));
           }
         });
+  }
+
+  private static String silenceOf(List<Address> stores) {
+    return ("its forced recovery waits for the store nodes at %s, which cannot read their"
+            + " checkpoints: mend their disks, give those copies up, or stop those nodes")
+        .formatted(stores.stream().map(Address::toString).sorted().collect(joining(", ")));
   }
 
   private void judge(List<History> seen) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.protocol.ClientId;
@@ -59,8 +60,13 @@ class DeposedLeaderTest {
       log.startWithout(0, Set.of("log-1", "log-2"));
       log.awaitTrouble(0, "waits for a store node");
       Runs runs = FeedSpan.checkpointed(disk).runs();
-      testify(store, new History(deposed ? runs.with(7, end) : runs, List.of(), end));
+      AtomicReference<History> seen = new AtomicReference<>();
+      testify(store, seen);
       store.listen(new InetSocketAddress(address.host(), address.port()));
+      if (deposed) {
+        log.awaitTrouble(0, "cannot read their checkpoints");
+      }
+      seen.set(new History(deposed ? runs.with(7, end) : runs, List.of(), end));
       log.awaitReady(0);
 
       log.await("the leap", () -> !FeedSpan.checkpointed(disk).gaps().isEmpty());
@@ -100,12 +106,14 @@ class DeposedLeaderTest {
     assertThat(outcome.join().isInFeed()).isTrue();
   }
 
-  private static void testify(NodeRuntime store, History seen) {
+  private static void testify(NodeRuntime store, AtomicReference<History> seen) {
     LinkHandler witness =
         new LinkHandler() {
           @Override
           public void onOpen(Link link) {
-            link.send(Testimony.of(List.of(seen)));
+            if (seen.get() != null) {
+              link.send(Testimony.of(List.of(seen.get())));
+            }
           }
 
           @Override

@@ -29,7 +29,7 @@ final class ShardChoice {
       Claim claim = copies.claim(shard, store.name());
       if (claim != null) {
         claims.put(store.name(), claim);
-      } else if (!liveness.isDead(store.name()) && !liveness.isDiskFailing(store.name())) {
+      } else if (!liveness.isDead(store.name())) {
         return Optional.empty();
       }
     }

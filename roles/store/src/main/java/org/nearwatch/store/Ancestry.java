@@ -48,6 +48,16 @@ final class Ancestry {
     return runs;
   }
 
+  /** Through where the log has confirmed its runs. */
+  long end() {
+    return end;
+  }
+
+  /** Whether nothing shows that it had a position from another leader than those runs say. */
+  boolean agreesWith(Runs other, long position) {
+    return isBlank() || runs.at(position) == other.at(position);
+  }
+
   /** Whether the last history that the copy has come to was not its own. */
   boolean isContradicted() {
     return contradicted;

@@ -11,6 +11,10 @@ enum Hold {
   FURTHER(
       "another copy was chosen after a forced recovery, which lacks acknowledged writes that this"
           + " one has"),
+  STRANDED(
+      "it has acknowledged writes that the chosen copy lacks, but cannot take that one's place: it"
+          + " is damaged, the log has trimmed the feed that follows it, or it has yet to catch up"),
+  UNREAD("its checkpoint cannot be read, and may have acknowledged writes that no other copy has"),
   ODD("it has other contents than another store node's at the same position, and no majority");
 
   private final String cause;

@@ -4,13 +4,13 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.ShardState;
 import org.nearwatch.core.plan.Losses;
@@ -24,31 +24,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * This node's copy of one shard, whether or not it has contents just now.
- *
- * <pre>
- *   none --loaded, fetched, or begun on a whole feed--> open --a tick continues it--> vouched
- *   vouched --it reaches the feed's end--> live --it falls far behind--> vouched
- *   any --the feed after it is trimmed, or a record cannot be applied--> none
- *   any --the log has another feed--> parted --a leap--> open
- * </pre>
+ * This node's copy of one shard, in any {@link CopyPhase}.
  *
  * <p>A damaged copy goes on, since no read of it can be wrong, until a fetched or mended one takes
  * its place.
  *
  * <p>It crosses a leap by itself, with all that it has seen, and follows the feed on. But it is
  * live again only once the plan has settled on its {@link LeapTrail}. If another is chosen, it is
- * fetched, unless this one is on {@link Hold}. docs/internals/store.md has the proof for each way
- * in which a copy ends.
+ * fetched, unless this one is on {@link Hold}. Only its {@link Custody} may let it end.
  */
 final class ShardCopy {
   private static final Logger LOG = LoggerFactory.getLogger(ShardCopy.class);
 
   /** Files that could not be read are tried again so often, in case no other copy is left. */
   private static final long RELOAD_MILLIS = 10_000;
-
-  /** A log that has told nothing for so long may be lost, with the feed after a checkpoint. */
-  private static final long LOG_SILENCE_MILLIS = 3000;
 
   private static final long SAVE_POLL_MILLIS = 25;
 
@@ -61,17 +50,17 @@ final class ShardCopy {
 
   final int shard;
   final Shelf shelf;
+  final Custody custody;
 
   private final Workshop shop;
   private final FeedFollowers followers;
+  private CopyPhase phase = CopyPhase.CLOSED;
   private @Nullable Open open;
   private long position;
   private int checksum;
   private LeapTrail trail = LeapTrail.NONE;
   private Ancestry ancestry = new Ancestry();
   private Plan plan;
-  private History log = History.UNKNOWN;
-  private long logHeardAtMillis = Long.MIN_VALUE / 2;
   private Comparison comparison = new Comparison();
 
   /** Other copies' states that a mended copy must pass through before it is right. */
@@ -83,16 +72,6 @@ final class ShardCopy {
 
   /** The end of the gap that it stands in, until a tick has taken it across; otherwise 0. */
   private long landing;
-
-  private boolean vouched;
-  private boolean live;
-  private boolean loading;
-
-  /** It has seen writes in place of which the log has others, and follows the feed no more. */
-  private boolean parted;
-
-  /** Whether the disk has failed to give it before, so that a fetch need not wait for a load. */
-  private boolean hasFailed;
 
   private long reloadAtMillis = Long.MIN_VALUE;
 
@@ -117,6 +96,11 @@ final class ShardCopy {
     this.shop = shop;
     this.shelf = shelf;
     this.followers = followers;
+    custody = new Custody(this, shop.env.loop());
+  }
+
+  CopyPhase phase() {
+    return phase;
   }
 
   long position() {
@@ -133,12 +117,12 @@ final class ShardCopy {
   }
 
   boolean isLive() {
-    return live;
+    return phase == CopyPhase.LIVE;
   }
 
   /** Whether the node has anything of the shard, in its heap or on its disk. */
   boolean exists() {
-    return loading || open != null || shelf.hasCheckpoint();
+    return phase.isLoading() || open != null || shelf.hasCheckpoint();
   }
 
   Comparison comparison() {
@@ -147,8 +131,7 @@ final class ShardCopy {
 
   /** Whether it should be fetched. */
   boolean needsReplacing() {
-    return hold() == null
-        && (open == null ? !loading || hasFailed : (isUnsound(open) || isPassedOver()));
+    return hold() == null && (open == null ? phase.isStuck() : (isUnsound(open) || isPassedOver()));
   }
 
   /** Whether it is, or may soon be, of use to another node. */
@@ -156,36 +139,35 @@ final class ShardCopy {
     return hold() == null && !needsReplacing();
   }
 
-  /** Whether the chosen copies have all that it has, as far as its files can tell. */
-  boolean mayBeDeleted() {
-    return isSettled() && hold() == null && (vouched || (open == null && (!loading || hasFailed)));
-  }
-
-  /** Why it must stay as it is, if it must. */
   @Nullable Hold hold() {
-    if (parted) {
-      return Hold.PARTED;
-    } else if (comparison.isOdd()) {
-      return Hold.ODD;
-    }
-    boolean further =
-        choice().at() >= plan.losses().leaptTo()
-            && seen().lostWrites(plan.losses()) > choice().lostWrites()
-            && !comparison.equalsThatOf(choice().trail());
-    return further ? Hold.FURTHER : null;
+    return custody.hold();
   }
 
-  /** The feed that its contents have followed, or else its files. */
-  Optional<History> history() {
+  /** Whether nothing but the plan's choice keeps it from answering, and from being fetched. */
+  boolean couldServe() {
     return open != null
-        ? Optional.of(seen().history(ancestry))
-        : Optional.ofNullable(shelf.durable()).map(ShardCheckpoint::history);
+        && phase.hasCaughtUp()
+        && unproven.isEmpty()
+        && !isUnsound(open)
+        && open.upkeep().hasBeenRead()
+        && open.upkeep().hasCheckpoint(trail);
   }
 
-  /** What its contents have seen, or else its files. */
-  private Seen seen() {
-    ShardCheckpoint durable = open == null ? checkpoint() : null;
-    return durable == null ? new Seen(position, trail) : durable.seen();
+  /** The feed that its contents have followed, and the one that its files have. */
+  Stream<History> histories() {
+    return Stream.concat(
+        Stream.ofNullable(open).map(_ -> new Seen(position, trail).history(ancestry)),
+        Stream.ofNullable(shelf.durable())
+            .filter(durable -> open == null || durable.position() > position)
+            .map(ShardCheckpoint::history));
+  }
+
+  /** What its contents have seen, or its files while those are further, as during a mend. */
+  Seen seen() {
+    ShardCheckpoint durable = checkpoint();
+    return durable != null && durable.position() > position
+        ? durable.seen()
+        : new Seen(position, trail);
   }
 
   /** The one on its disk, if that has been read and is of this store. */
@@ -197,7 +179,7 @@ final class ShardCopy {
   /** That, if damage is all that is wrong with the copy. */
   @Nullable ShardCheckpoint mendable() {
     ShardCheckpoint durable = checkpoint();
-    boolean damaged = open == null ? hasFailed : open.upkeep().isDamaged();
+    boolean damaged = open == null ? phase.hasFailed() : open.upkeep().isDamaged();
     return damaged && durable != null && leastPosition <= durable.position() ? durable : null;
   }
 
@@ -214,7 +196,7 @@ final class ShardCopy {
     ShardCheckpoint durable = shelf.durable();
     if (durable == null
         || Collections.disjoint(durable.image().files(), replaced)
-        || !losesNothingTo(mended.seen())) {
+        || !custody.losesNothingTo(mended)) {
       return false;
     }
     long furthest =
@@ -229,11 +211,15 @@ final class ShardCopy {
   }
 
   /** Whether it has crossed a leap otherwise than the chosen copy did. */
-  private boolean isPassedOver() {
+  boolean isPassedOver() {
     return position >= plan.losses().leaptToBy(choice().at()) && !trail.follows(choice());
   }
 
-  private Shard.Choice choice() {
+  Losses losses() {
+    return plan.losses();
+  }
+
+  Shard.Choice choice() {
     return plan.shards().get(shard).choice();
   }
 
@@ -241,43 +227,16 @@ final class ShardCopy {
     return plan.shards().get(shard).isSettled(plan.losses());
   }
 
-  /** Whether another node's checkpoint may replace it. */
-  boolean wouldTake(ShardCheckpoint theirs) {
-    return theirs.trail().follows(choice())
-        && theirs.trail().isWithin(plan.losses())
-        && losesNothingTo(theirs.seen());
-  }
-
-  /** Whether all that it has seen is in another copy, or in the feed that follows that. */
-  private boolean losesNothingTo(Seen other) {
-    boolean hearsLog = shop.env.loop().nowMillis() - logHeardAtMillis < LOG_SILENCE_MILLIS;
-    return hold() == null
-        && (hearsLog || other.position() >= position)
-        && (!seen().exceeds(other, plan.losses()) || comparison.equalsThatOf(other.trail().name()));
-  }
-
-  /** Whether it has lost writes that another lacks, so that waiting for that one is of no use. */
-  boolean exceeds(ShardCheckpoint theirs) {
-    return seen().exceeds(theirs.seen(), plan.losses());
-  }
-
   /**
-   * Whether one that is made from a whole feed may, which would have none of the lost writes. A
-   * forced recovery gives those up if no copy has them, and a restore does not.
+   * What it has for the planner to choose from. Once the shard is settled, only its lost writes.
    */
-  boolean wouldTakeTheFeed(boolean isRestored) {
-    return ((isSettled() || isRestored) ? choice().lostWrites() == 0 : !isPassedOver())
-        && losesNothingTo(Seen.NOTHING);
-  }
-
-  /** What it has for the planner to choose from. */
   ShardState.Claim claim() {
-    if (isSettled() || (loading && !hasFailed) || (open == null && !shelf.isIdle())) {
+    if (phase == CopyPhase.LOADING || (phase == CopyPhase.CLOSED && !shelf.isIdle())) {
       return ShardState.Claim.UNKNOWN;
     }
-    long lostWrites = parted ? Long.MAX_VALUE : seen().lostWrites(plan.losses());
+    long lostWrites = custody.lostWrites();
     ShardState.Claim unusable = ShardState.Claim.unusable(plan.position(), lostWrites);
-    if (open == null || parted) {
+    if (isSettled() || open == null || phase == CopyPhase.PARTED) {
       return unusable;
     } else if (position < plan.losses().leaptTo() || !open.upkeep().hasCheckpoint(trail)) {
       return leastPosition > position || shop.isFailing() ? unusable : ShardState.Claim.UNKNOWN;
@@ -303,7 +262,7 @@ final class ShardCopy {
 
   /** Its checkpoint, if that is known to be sound and of the log's history. */
   @Nullable ShardCheckpoint soundCheckpoint() {
-    return open != null && open.upkeep().hasCheckpoint(trail) && vouched && isFit()
+    return open != null && open.upkeep().hasCheckpoint(trail) && phase.isVouched() && isFit()
         ? shelf.durable()
         : null;
   }
@@ -317,7 +276,7 @@ final class ShardCopy {
 
   /** Whether it has a checkpoint that it cannot read, and does not know where the feed ends. */
   boolean hasUnknownPromise() {
-    return shelf.hasCheckpoint() && shelf.durable() == null && promisedPosition == 0;
+    return shelf.isUnread() && promisedPosition == 0;
   }
 
   private boolean isUnsaved() {
@@ -345,38 +304,66 @@ final class ShardCopy {
    */
   void review(long end, long oldEnd) {
     meetLeaps();
-    if (hasFailed && hasUnknownPromise() && end < Long.MAX_VALUE) {
+    if (phase.hasFailed() && hasUnknownPromise() && end < Long.MAX_VALUE) {
       promisedPosition = end;
     }
-    if (open != null && (vouched || isUnsaved())) {
-      live = vouched && position >= (live ? oldEnd : end) && mayAnswer();
+    if (phase.isVouched()) {
+      phase = pace(end, oldEnd);
+    }
+    if (open != null && (phase.isVouched() || isUnsaved())) {
       open.upkeep().run(position, checksum, trail, ancestry);
     }
+    label();
     loadIfDue();
+  }
+
+  private CopyPhase pace(long end, long oldEnd) {
+    if (position >= (isLive() ? oldEnd : end) && mayAnswer()) {
+      return CopyPhase.LIVE;
+    }
+    return position >= (phase.hasCaughtUp() ? oldEnd : end) ? CopyPhase.CURRENT : CopyPhase.VOUCHED;
+  }
+
+  private void label() {
+    Hold hold = hold();
+    if (hold == Hold.PARTED || hold == Hold.ODD) {
+      shelf.label.set(CopyLabel.HELD);
+    } else if (!exists()) {
+      shelf.label.set(0);
+    } else if (soundCheckpoint() != null && mayAnswer()) {
+      shelf.label.set(plan.losses().leaptTo());
+    }
+  }
+
+  private void stopAnswering() {
+    phase = isLive() ? CopyPhase.CURRENT : phase;
   }
 
   void onPlan(Plan latest) {
     if (latest.losses().leaptTo() != plan.losses().leaptTo()) {
       reloadSoon();
-      if (parted) {
+      if (phase == CopyPhase.PARTED) {
         // The log may have been forced on from a disk that has this copy's feed.
-        parted = false;
+        phase = CopyPhase.OPEN;
         met = null;
         followers.add(this);
       }
     }
     plan = latest;
-    live &= mayAnswer();
+    if (!mayAnswer()) {
+      stopAnswering();
+    }
     meetLeaps();
     // A checkpoint is loaded before anything is fetched in its place.
     loadIfDue();
   }
 
   void onHistory(Ancestry.Told latest) {
-    log = latest.log();
-    logHeardAtMillis = shop.env.loop().nowMillis();
+    custody.onHistory(latest.log());
     ancestry.onHistory(latest);
-    live &= mayAnswer();
+    if (!mayAnswer()) {
+      stopAnswering();
+    }
   }
 
   private boolean mayAnswer() {
@@ -395,7 +382,7 @@ final class ShardCopy {
     for (Losses.Gap gap : plan.losses().gaps()) {
       if (gap.covers(position) && !gap.equals(met)) {
         followers.remove(this);
-        if (log.gaps().contains(gap)) {
+        if (custody.log().gaps().contains(gap)) {
           meet(gap);
         }
       }
@@ -408,7 +395,7 @@ final class ShardCopy {
     int began = generation;
     followers.seekChange(
         ancestry,
-        ancestry.sharedWith(log),
+        ancestry.sharedWith(custody.log()),
         gap,
         found -> {
           if (began != generation || !gap.equals(met)) {
@@ -450,13 +437,13 @@ final class ShardCopy {
 
   private void cross(Losses.Gap gap) {
     landing = gap.before() - 1;
-    parted = false;
+    phase = phase == CopyPhase.PARTED ? CopyPhase.OPEN : phase;
     followers.add(this);
   }
 
   private void loadIfDue() {
     if (open == null
-        && !loading
+        && !phase.isLoading()
         && shelf.hasCheckpoint()
         && shelf.isIdle()
         && shop.env.loop().nowMillis() >= reloadAtMillis) {
@@ -466,20 +453,20 @@ final class ShardCopy {
 
   private void load() {
     int began = generation;
-    loading = true;
+    phase = phase.hasFailed() ? CopyPhase.RELOADING : CopyPhase.LOADING;
     Consumer<IOException> failed =
         cause -> {
-          loading = false;
           if (began == generation) {
             LOG.error("cannot load shard {}: {}", shard, cause.getMessage());
-            shop.damages += hasFailed ? 0 : 1;
+            shop.damages += phase.hasFailed() ? 0 : 1;
             closeAsDamaged();
           }
         };
     shelf.load(
         checkpoint -> {
-          if (checkpoint.isOfAnotherFounding(plan.losses())) {
-            loading = false;
+          if (began != generation) {
+            return;
+          } else if (checkpoint.isOfAnotherFounding(plan.losses())) {
             strand("it was restored from another backup than the log nodes were", 0);
             return;
           }
@@ -491,7 +478,6 @@ final class ShardCopy {
               .offloadChore(
                   () -> Contents.open(shard, checkpoint.image(), shop.env.disk()),
                   contents -> {
-                    loading = false;
                     shelf.release(files);
                     if (began == generation) {
                       begin(checkpoint, contents);
@@ -512,6 +498,7 @@ final class ShardCopy {
   private void begin(ShardCheckpoint from, Contents contents, long leastSaved) {
     close();
     open = new Open(contents, new Upkeep(shop, shelf, from, contents, leastSaved));
+    phase = CopyPhase.OPEN;
     position = from.position();
     leastPosition = 0;
     checksum = from.checksum();
@@ -531,9 +518,7 @@ final class ShardCopy {
     }
     open = null;
     unproven.clear();
-    parted = false;
-    vouched = false;
-    live = false;
+    phase = CopyPhase.CLOSED;
     position = 0;
     landing = 0;
     met = null;
@@ -552,8 +537,7 @@ final class ShardCopy {
       strand("the log no longer has the feed that follows its checkpoint", oldestPosition);
     } else {
       followers.remove(this);
-      vouched = false;
-      live = false;
+      phase = CopyPhase.OPEN;
     }
   }
 
@@ -563,7 +547,7 @@ final class ShardCopy {
     ShardCheckpoint durable = shelf.durable();
     boolean mayGoBack =
         open != null
-            && (vouched || position == 0)
+            && (phase.isVouched() || position == 0)
             && durable != null
             && durable.position() != position;
     close();
@@ -578,8 +562,7 @@ final class ShardCopy {
   private void part() {
     LOG.error("at position {}, {}", position, Hold.PARTED.words("shard " + shard));
     followers.remove(this);
-    parted = true;
-    live = false;
+    phase = CopyPhase.PARTED;
     saveIfAt(position);
   }
 
@@ -607,12 +590,11 @@ final class ShardCopy {
       trail =
           trail.with(
               new LeapTrail.Skip(checksum, new Losses.Gap(position, tick.startPosition() + 1)));
-      live = false;
+      stopAnswering();
     }
     ancestry.onTick(tick);
     landing = 0;
-    vouched = true;
-    hasFailed = false;
+    phase = phase.isVouched() ? phase : CopyPhase.VOUCHED;
     leastPosition = 0;
     return true;
   }
@@ -627,7 +609,7 @@ final class ShardCopy {
   private void closeAsDamaged() {
     close();
     lack = "its files are damaged";
-    hasFailed = true;
+    phase = CopyPhase.FAILED;
     reloadAtMillis = shop.env.loop().nowMillis() + RELOAD_MILLIS;
   }
 
@@ -636,7 +618,7 @@ final class ShardCopy {
       position = tick.endPosition();
       checksum = tick.checksumAfter();
       while (!unproven.isEmpty() && unproven.element().position() <= position) {
-        if (!unproven.remove().isAt(seen(), checksum)) {
+        if (!unproven.remove().isAt(new Seen(position, trail), checksum)) {
           closeAsDamaged();
           return;
         }

@@ -96,9 +96,10 @@ final class ShardDownload extends Download {
 
   private void onCheckpoint(ShardCheckpoint theirs) {
     require(theirs.position() >= leastPosition, "a checkpoint is too old");
-    if (!copy.wouldTake(theirs)) {
+    copy.custody.onOffered(theirs);
+    if (!copy.custody.wouldTake(theirs)) {
       // Unless it has less, one of the two nodes has yet to hear of a leap, or of a choice.
-      fail(copy.exceeds(theirs) ? Failure.ABSENT : Failure.LATER);
+      fail(copy.custody.exceeds(theirs) ? Failure.ABSENT : Failure.LATER);
       return;
     }
     Image image = theirs.image().renamed(copy.shelf::newName);
@@ -164,7 +165,7 @@ final class ShardDownload extends Download {
         () -> Contents.open(copy.shard, fetched.image(), disk),
         contents -> {
           // The copy may have seen more since this began.
-          if (leavesDisk() && copy.wouldTake(fetched)) {
+          if (leavesDisk() && copy.custody.wouldTake(fetched)) {
             save(fetched, contents);
           } else {
             contents.close();

@@ -14,10 +14,12 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.cluster.RosterClient;
 import org.nearwatch.core.cluster.ShardState;
 import org.nearwatch.core.cluster.Signal;
@@ -53,6 +55,7 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
   private final String self;
   private final FeedFollowers followers;
   private final Fetcher fetcher;
+  private final FetchPauses pauses;
   private final Handover handover;
   private final FeedOrigin origin;
   private final DigestExchange digests;
@@ -83,6 +86,7 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
     self = spec.name();
     followers = new FeedFollowers(env, logs, () -> plan.shards().size(), progress);
     fetcher = new Fetcher(env, self, this);
+    pauses = new FetchPauses(env.loop());
     handover = new Handover(env, spec, this);
     origin = new FeedOrigin(env, logs);
     digests = new DigestExchange(env, self, copies);
@@ -130,7 +134,12 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
             .map(copy -> copy.shard)
             .toList();
     sourceless.retainAll(lacking);
-    fetcher.want(plan, lacking);
+    // Such a fetch is called off once the checkpoint's head has come.
+    Stream<Integer> uncompared =
+        copies.values().stream()
+            .filter(copy -> isSpare(copy) && copy.isSettled() && copy.custody.needsToSeeTheChosen())
+            .map(copy -> copy.shard);
+    fetcher.want(plan, Stream.concat(lacking.stream().filter(pauses::isOver), uncompared).toList());
   }
 
   /** Asks the holders whether the copies that the plan has taken from this node may go. */
@@ -154,7 +163,7 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
 
   @Override
   public void onSafeElsewhere(int shard, long planVersion) {
-    if (planVersion == plan.version() && copy(shard).mayBeDeleted()) {
+    if (planVersion == plan.version() && copy(shard).custody.mayBeDeleted()) {
       LOG.info("shard {} is safe on {}, and is deleted here", shard, holders(shard));
       copy(shard).close();
       copy(shard).shelf.clear();
@@ -169,7 +178,15 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
   @Override
   public Download download(
       int shard, boolean half, Address source, Consumer<Download.Outcome> done) {
-    return new ShardDownload(shop, copy(shard), source, copy(shard).leastPosition(), done);
+    long began = env.loop().nowMillis();
+    Consumer<Download.Outcome> pause =
+        outcome -> {
+          if (outcome == Download.Failure.OWN_DISK || outcome instanceof ShardDownload.Fetched) {
+            pauses.onSent(shard, began);
+          }
+        };
+    return new ShardDownload(
+        shop, copy(shard), source, copy(shard).leastPosition(), pause.andThen(done));
   }
 
   @Override
@@ -187,11 +204,12 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
   @Override
   public void onNoSource(int shard) {
     OptionalLong oldest = rosters.roster().oldestPosition();
-    if (oldest.isEmpty() || !copy(shard).needsReplacing()) {
+    if (oldest.isEmpty() || !holds(shard) || !copy(shard).needsReplacing()) {
       return;
     }
     if (oldest.getAsLong() > 0
-        || !copy(shard).wouldTakeTheFeed(restoredAt >= plan.losses().leaptTo())
+        || !copy(shard).custody.wouldTakeTheFeed(restoredAt >= plan.losses().leaptTo())
+        || mayAnotherHaveLostWrites(shard)
         || !origin.hadStore(plan)) {
       sourceless.add(shard);
       mendIfDue(copy(shard));
@@ -199,6 +217,24 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
       copy(shard).begin(ShardCheckpoint.atStart(shard), Contents.empty(shard));
       seekCopies();
     }
+  }
+
+  /** A copy that is made from the feed would take the place of one that an operator is choosing. */
+  private boolean mayAnotherHaveLostWrites(int shard) {
+    return rosters.roster().sightings().values().stream()
+        .filter(Roster.Sighting::up)
+        .map(Roster.Sighting::status)
+        .filter(other -> other.node().role() == Role.STORE && !other.node().name().equals(self))
+        .anyMatch(other -> mayHaveLostWrites(other, shard));
+  }
+
+  private boolean mayHaveLostWrites(NodeStatus store, int shard) {
+    long leaptTo = plan.losses().leaptTo();
+    boolean isStarting = !store.ready() && store.shards().isEmpty();
+    return (isStarting && leaptTo > 0)
+        || store.shards().stream()
+            .filter(state -> state.shard() == shard)
+            .anyMatch(state -> state.claim().lostWrites() > 0 || state.claim().asOf() < leaptTo);
   }
 
   private void mendIfDue(ShardCopy copy) {
@@ -273,7 +309,7 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
     List<ShardState> own = states.stream().filter(state -> state.since() > 0).toList();
     boolean ready = own.stream().allMatch(ShardState::live);
     // By the furthest that a waiting copy has seen, a log that has lost writes finds that out.
-    LongStream positions = own.stream().mapToLong(ShardState::position);
+    LongStream positions = own.stream().mapToLong(state -> copy(state.shard()).seen().position());
     status
         .shards(states)
         .ready(ready)
@@ -292,8 +328,8 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
             (lack, shards) ->
                 status.trouble(
                     Trouble.Harm.NO_READS,
-                    ("it needs a copy of %s (%s), no store node that is up has one, and the feed no"
-                            + " longer has its history: start a store node on a disk that has it")
+                    ("it needs a copy of %s (%s), no store node that is up has one, and the feed"
+                            + " cannot make it: start a store node on a disk that has it")
                         .formatted(shards, lack)));
     listBy(ShardCopy::hold)
         .forEach((hold, shards) -> status.trouble(Trouble.Harm.NO_READS, hold.words(shards)));

@@ -26,6 +26,8 @@ import org.slf4j.LoggerFactory;
 final class Shelf {
   private static final Logger LOG = LoggerFactory.getLogger(Shelf.class);
 
+  final CopyLabel label;
+
   private final Env env;
   private final DiskWork work;
   private final int shard;
@@ -47,6 +49,7 @@ final class Shelf {
     this.env = env;
     this.work = work;
     this.shard = shard;
+    label = new CopyLabel(env, shard, files);
     checkpointName = checkpointName(shard);
     hasCheckpoint = files.contains(checkpointName);
     files.stream()
@@ -78,6 +81,11 @@ final class Shelf {
 
   boolean hasCheckpoint() {
     return hasCheckpoint;
+  }
+
+  /** Whether there is a checkpoint of which nothing is known. */
+  boolean isUnread() {
+    return hasCheckpoint && durable == null;
   }
 
   boolean isIdle() {
@@ -213,7 +221,7 @@ final class Shelf {
 
   /** A checkpoint that is unread, or being replaced, may name any segment. */
   private void sweep() {
-    if ((hasCheckpoint && durable == null) || !turns.isEmpty()) {
+    if (isUnread() || !turns.isEmpty()) {
       return;
     }
     Set<String> named = new HashSet<>();

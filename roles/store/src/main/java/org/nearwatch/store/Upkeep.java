@@ -87,6 +87,11 @@ final class Upkeep {
     return damaged;
   }
 
+  /** Whether the first pass over its files is over. */
+  boolean hasBeenRead() {
+    return scrubChunks < WARMING_CHUNKS;
+  }
+
   void onDamage(IOException cause) {
     if (!damaged) {
       LOG.error("shard {} will be fetched again, or mended: {}", shard, cause.getMessage());

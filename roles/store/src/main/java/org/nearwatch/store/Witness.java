@@ -13,21 +13,23 @@ import org.nearwatch.feed.Testimony;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives a store node's {@link Testimony}. It needs no log, since there is none when it is asked.
+ * Gives a store node's {@link Testimony}. It needs no log, since there is none when it is asked. It
+ * stays silent while it cannot read some checkpoint, which may be the one that knows most.
  */
 record Witness(Env env, SortedMap<Integer, ShardCopy> copies) implements LinkHandler {
   @Override
   public void onOpen(Link link) {
     if (copies.isEmpty()) {
       env.loop()
-          .offload(this::readCheckpoints, seen -> link.send(Testimony.of(seen)), _ -> link.close());
-    } else {
+          .offload(
+              this::readCheckpoints,
+              seen -> link.send(Testimony.of(seen)),
+              cause ->
+                  LoggerFactory.getLogger(Witness.class)
+                      .warn("a forced recovery waits for this node: {}", cause.getMessage()));
+    } else if (copies.values().stream().noneMatch(copy -> copy.shelf.isUnread())) {
       link.send(
-          Testimony.of(
-              copies.values().stream()
-                  .flatMap(copy -> copy.history().stream())
-                  .distinct()
-                  .toList()));
+          Testimony.of(copies.values().stream().flatMap(ShardCopy::histories).distinct().toList()));
     }
   }
 
@@ -38,11 +40,11 @@ record Witness(Env env, SortedMap<Integer, ShardCopy> copies) implements LinkHan
   private Set<History> readCheckpoints() throws IOException {
     Set<History> seen = new LinkedHashSet<>();
     for (int shard : Shelf.checkpointed(env.disk().list())) {
+      String name = Shelf.checkpointName(shard);
       try {
-        seen.add(ShardCheckpoint.load(shard, env.disk(), Shelf.checkpointName(shard)).history());
+        seen.add(ShardCheckpoint.load(shard, env.disk(), name).history());
       } catch (IOException e) {
-        LoggerFactory.getLogger(Witness.class)
-            .warn("cannot tell what shard {} has seen: {}", shard, e.getMessage());
+        throw new IOException("cannot read " + name + ": " + e.getMessage(), e);
       }
     }
     return seen;

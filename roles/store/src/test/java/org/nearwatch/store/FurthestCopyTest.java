@@ -6,7 +6,6 @@ import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimDisk;
 
 /** A copy that has seen more is never dropped for, or replaced by, one that has seen less. */
@@ -69,9 +68,6 @@ class FurthestCopyTest {
   }
 
   @Test
-  @KnownBug(
-      value = "a passing read error on the furthest copy's checkpoint lets a stale copy win",
-      failsWith = "[staler copies fetched over the furthest]")
   void anUnreadCheckpointDoesNotLetAStalerCopyWin() {
     LeapTest.leaveBehind(rig, "s0");
     rig.machine("s1").kill();
@@ -92,10 +88,6 @@ class FurthestCopyTest {
   }
 
   @Test
-  @KnownBug(
-      value =
-          "copies that are remade from a whole feed beat the further one that an operator chose",
-      failsWith = "[live shards of the further copy]")
   void anOperatorCanChooseTheFurtherCopyThoughTheFeedIsWhole() {
     Rig whole = new Rig(1, "a", "b", "c");
     whole.await("a plan", () -> whole.plan().hasStore());

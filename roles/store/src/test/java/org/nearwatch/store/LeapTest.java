@@ -61,9 +61,7 @@ class LeapTest {
     rig.churn(60);
     rig.world.runFor(5000);
     rig.stores.keySet().forEach(store -> rig.machine(store).kill());
-    SimDisk disk = rig.machine("s0").disk();
-    disk.flipBit("shard-0", 20, 1);
-    disk.flipBit("shard-0", (int) disk.open("shard-0").size() - 1, 1);
+    rig.machine("s0").disk().flipBit("shard-0", 20, 1);
     rig.machine("s1").disk().delete("shard-1");
     rig.stores.keySet().forEach(rig::start);
 

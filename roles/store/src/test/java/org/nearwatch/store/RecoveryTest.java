@@ -172,6 +172,29 @@ class RecoveryTest {
   }
 
   @Test
+  void aDiskWhoseReadsFailIsSentItsShardEverMoreSeldom() {
+    Rig rig = Rig.trimmed("a", "b");
+    SimDisk disk = rig.machine("s0").disk();
+    disk.failReads("shard-0-");
+    rig.restartOn("s0", disk);
+    rig.world.runFor(60_000);
+
+    List<String> own = rig.segments("s0");
+    int fetches = 0;
+    boolean wasFetching = false;
+    for (int millis = 0; millis < 60_000; millis++) {
+      rig.world.runFor(1);
+      boolean isFetching = !own.containsAll(rig.segments("s0"));
+      fetches += isFetching && !wasFetching ? 1 : 0;
+      wasFetching = isFetching;
+    }
+
+    assertThat(fetches).isBetween(1, 4);
+    disk.failReads(null);
+    LeapTest.checkEachAndGoOn(rig);
+  }
+
+  @Test
   void theLogNeverTrimsWhatOneCopyLacksOnDisk() {
     Rig rig = Rig.trimmed("a", "b", "c");
     long durable = rig.status("s2").durablePosition();

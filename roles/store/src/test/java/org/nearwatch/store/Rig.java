@@ -113,7 +113,7 @@ final class Rig {
   final ClusterSpec spec;
   private final Env user;
   private final Map<String, StoreNode> nodes = new HashMap<>();
-  private final PlanFollower plans;
+  private PlanFollower plans;
   private final RosterClient rosters;
 
   /**
@@ -156,12 +156,23 @@ final class Rig {
     log.witness((tick, _) -> tick.forEach(this::witness));
     user = world.node(USER).boot();
     client = new StoreClient(user, 2000);
-    plans = new PlanFollower(user, spec.logAddresses(), client::onPlan, () -> {});
+    followPlans();
     rosters = new RosterClient(user, spec);
     others.forEach(this::startOther);
     prepare.accept(this);
     stores.keySet().forEach(this::start);
     log.awaitReady();
+  }
+
+  private void followPlans() {
+    plans = new PlanFollower(user, spec.logAddresses(), client::onPlan, () -> {});
+  }
+
+  /** Lets the client forget the feed, as after a restart, so that it does not notice a rollback. */
+  void forgetFeed() {
+    plans.close();
+    followPlans();
+    await("the plan", plans::isKnown);
   }
 
   /** One that has some posts, of which the feed no longer has the first. */
@@ -238,21 +249,19 @@ final class Rig {
     List<byte[]> records =
         Stream.generate(truth::lasting).limit(posts).map(Truth.Draft::record).toList();
     log.addresses().forEach(node -> world.node(node).kill());
-    List<List<History>> heard = new ArrayList<>();
-    Testimony.gather(
-        user,
-        UncommittedTail.witnesses(image.disks().getFirst(), spec),
-        answers -> heard.add(answers.stream().flatMap(List::stream).toList()));
-    await("the store's word", () -> !heard.isEmpty());
+    List<History> seen = askWitnesses(image).answers().stream().flatMap(List::stream).toList();
     forceRecoveryFrom(
         new LogImage(
             DeposedLeader.logOf(
-                image.entries(),
-                image.disks().getFirst(),
-                spec.settings(),
-                records,
-                heard.getFirst()),
+                image.entries(), image.disks().getFirst(), spec.settings(), records, seen),
             image.disks()));
+  }
+
+  Testimony.Heard askWitnesses(LogImage image) {
+    List<Testimony.Heard> heard = new ArrayList<>();
+    Testimony.gather(user, UncommittedTail.witnesses(image.disks().getFirst(), spec), heard::add);
+    await("the store's word", () -> !heard.isEmpty());
+    return heard.getFirst();
   }
 
   private void witness(long position, byte[] data, int at, int length) {
@@ -288,6 +297,12 @@ final class Rig {
   void join(String store, String host) {
     stores.put(store, node(store, Role.STORE, host));
     start(store);
+  }
+
+  /** Lets a new node on its host take all copies of one that is down. */
+  void replace(String store, String heir) {
+    join(heir, stores.get(store).host());
+    await("the heir", () -> plan().shards().stream().allMatch(each -> each.holder(store) == null));
   }
 
   void start(String store) {
