@@ -1,7 +1,6 @@
 package org.nearwatch.replica;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -25,7 +24,7 @@ import org.nearwatch.core.io.DiskFile;
  */
 final class HistoryDisk implements Disk {
   private static final Pattern HISTORY = Pattern.compile("history-(\\d{1,18})");
-  private static final Pattern KEPT = Pattern.compile("kept-(\\d{1,18})-.*");
+  private static final Pattern KEPT = Pattern.compile("kept-(\\d{1,18})-(?!age-).*");
   private static final Pattern BACK = Pattern.compile("back-to-(\\d{1,18})");
 
   private final Disk disk;
@@ -96,24 +95,13 @@ final class HistoryDisk implements Disk {
     finishGoingBack();
   }
 
-  /** Blocks. Makes each kept folder so much older, and names those that are old. */
-  synchronized List<Long> age(long millis, long oldMillis) throws IOException {
-    List<Long> old = new ArrayList<>();
+  /** Blocks. Makes each kept folder so much older, and gives the age of the oldest. */
+  synchronized long age(long millis) throws IOException {
+    long oldest = 0;
     for (long each : kept()) {
-      if (stateUnder(prefix(each)).isEmpty()
-          || FileAge.add(disk, prefix(each), millis) >= oldMillis) {
-        old.add(each);
-      }
+      oldest = Math.max(oldest, FileAge.add(disk, prefix(each), millis));
     }
-    return old;
-  }
-
-  /** Blocks. Deletes a kept folder. */
-  synchronized void erase(long history) throws IOException {
-    for (String name : stateUnder(prefix(history))) {
-      disk.delete(prefix(history) + name);
-    }
-    FileAge.forget(disk, prefix(history));
+    return oldest;
   }
 
   private void keep(long left) throws IOException {

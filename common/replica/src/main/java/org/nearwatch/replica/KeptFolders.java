@@ -9,10 +9,10 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Erasure;
 import org.nearwatch.core.cluster.FileAge;
 import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
@@ -26,8 +26,7 @@ import org.slf4j.LoggerFactory;
  * Lets an operator take a forced recovery back. At each leap it keeps the node's folder as it was,
  * under second names. If a later leap passes over that one, the node's next start puts back the
  * folder of the latest history that the log still has. A kept folder stays until an operator
- * deletes it, or the removed posts in it must be erased. One of a history that the log lacks may be
- * the only copy of its posts, so that is left to the operator.
+ * deletes it, since no node can know whether a better log disk will turn up.
  *
  * <p>A history is known by where the leap that began it landed, and the first by 0. Confined to the
  * loop. See journal/kept-folders.md.
@@ -42,12 +41,10 @@ public final class KeptFolders {
   private final Env env;
   private NavigableSet<Long> kept;
   private boolean looking;
-  private boolean erasing;
+  private boolean aging;
+  private Losses known = Losses.NONE;
 
-  /** Null until the node has a plan. */
-  private @Nullable Losses known;
-
-  /** Whether a folder that is due to be erased is of a recovery that was taken back. */
+  /** Whether the removed posts in some kept folder are due to be erased. */
   private boolean overdue;
 
   /** The history that the folder was of at the last look. */
@@ -76,46 +73,40 @@ public final class KeptFolders {
   }
 
   /** Call it in a cluster with a store, whose removed posts must leave the kept folders too. */
-  public void eraseBy(Erasure erasure) {
-    if (!erasing) {
-      erasing = true;
-      eraseLater(new FileAge(env.loop(), erasure), erasure.setAsideMillis());
+  public void ageBy(Erasure erasure) {
+    if (!aging) {
+      aging = true;
+      ageLater(new FileAge(env.loop(), erasure), erasure.setAsideMillis());
     }
   }
 
-  private void eraseLater(FileAge running, long oldMillis) {
-    env.loop().schedule(LOOK_MILLIS, () -> erase(running, oldMillis));
+  private void ageLater(FileAge running, long oldMillis) {
+    env.loop().schedule(LOOK_MILLIS, () -> age(running, oldMillis));
   }
 
-  private void erase(FileAge running, long oldMillis) {
+  private void age(FileAge running, long oldMillis) {
     long millis = running.takeDueMillis();
-    Losses losses = known;
-    if (millis == 0 || kept.isEmpty() || losses == null) {
-      eraseLater(running, oldMillis);
+    if (millis == 0 || kept.isEmpty()) {
+      overdue &= !kept.isEmpty();
+      ageLater(running, oldMillis);
       return;
     }
     env.loop()
         .offload(
-            () -> eraseUnlessLost(disk.age(millis, oldMillis), losses),
-            spared -> {
-              overdue = spared;
-              eraseLater(running, oldMillis);
+            () -> disk.age(millis),
+            oldest -> {
+              overdue = oldest >= oldMillis;
+              ageLater(running, oldMillis);
             },
             cause -> {
-              LOG.warn("cannot erase its kept files: {}", cause.toString());
-              eraseLater(running, oldMillis);
+              LOG.warn("cannot count the age of its kept files: {}", cause.toString());
+              ageLater(running, oldMillis);
             });
   }
 
-  /** Blocks, and says whether it has spared any. */
-  private boolean eraseUnlessLost(List<Long> old, Losses losses) throws IOException {
-    for (long each : old) {
-      if (!losses.isLost(each)) {
-        disk.erase(each);
-        LOG.warn("kept-{}-* is deleted, as erase_seconds asks", each);
-      }
-    }
-    return old.stream().anyMatch(losses::isLost);
+  /** Whether it keeps the folder of a recovery that was taken back. */
+  public boolean hasGoneBack() {
+    return kept.stream().anyMatch(known::isLost);
   }
 
   /** The node must reach its files through this alone. */
@@ -244,12 +235,7 @@ public final class KeptFolders {
     if (history() > 0) {
       status.figure("folders_kept", kept.size());
     }
-    if (overdue && !kept.isEmpty()) {
-      status.trouble(
-          Trouble.Harm.AT_RISK,
-          "its files/kept-* of a recovery that was taken back may hold removed posts, but also the"
-              + " only copy of others: delete them if you will not return to that recovery");
-    }
+    status.figure(Signal.SET_ASIDE_OVERDUE, overdue ? 1 : 0);
     if (isShortOfDisk && !kept.isEmpty()) {
       status.trouble(
           Trouble.Harm.AT_RISK,

@@ -14,6 +14,8 @@ import org.slf4j.LoggerFactory;
 final class FeedErasure {
   private static final Logger LOG = LoggerFactory.getLogger(FeedErasure.class);
 
+  private static final long LOOK_MILLIS = 2000;
+
   /** The feed through a position has been old since some time. */
   private record Due(long through, long sinceMillis) {}
 
@@ -24,6 +26,7 @@ final class FeedErasure {
   private final FileAge running;
   private @Nullable Due due;
   private boolean counting;
+  private boolean sparesOverdue;
 
   FeedErasure(Env env, Erasure erasure, PresenceBoard board, Trimming trimming) {
     this.env = env;
@@ -38,7 +41,9 @@ final class FeedErasure {
    * it at each checkpoint of a ready node, in a cluster with a store.
    */
   long review(Ledger ledger) {
-    ageSpares();
+    if (due == null) {
+      env.loop().every(LOOK_MILLIS, this::ageSpares);
+    }
     long old = ledger.oldThrough();
     if (due == null || ledger.ticks().start() >= due.through()) {
       due = new Due(old, env.loop().nowMillis());
@@ -56,13 +61,13 @@ final class FeedErasure {
       counting = true;
       env.loop()
           .offload(
-              () -> FormerSegments.letOldGo(env.disk(), millis, erasure.setAsideMillis()),
-              old -> {
-                old.forEach(mark -> LOG.warn("{}* is deleted, as erase_seconds asks", mark));
+              () -> FormerSegments.age(env.disk(), millis),
+              oldest -> {
+                sparesOverdue = oldest >= erasure.setAsideMillis();
                 counting = false;
               },
               cause -> {
-                LOG.warn("cannot erase an outvoted feed: {}", cause.toString());
+                LOG.warn("cannot count the age of an outvoted feed: {}", cause.toString());
                 counting = false;
               });
     }
@@ -75,5 +80,6 @@ final class FeedErasure {
             && oldest < due.through()
             && env.loop().nowMillis() - due.sinceMillis() > erasure.rewriteMillis();
     status.figure(Signal.ERASURE_LATE, late ? 1 : 0);
+    status.figure(Signal.SET_ASIDE_OVERDUE, sparesOverdue ? 1 : 0);
   }
 }

@@ -1,7 +1,6 @@
 package org.nearwatch.log;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.nearwatch.core.cluster.FileAge;
@@ -22,8 +21,7 @@ import org.slf4j.LoggerFactory;
  * lost first. Every call blocks.
  *
  * <p>A feed that was outvoted may be the sound one, since two like faults look like one fault in
- * the third node. It keeps its checkpoint too, and stays whole until an operator deletes it, or the
- * removed posts in it must be erased.
+ * the third node. It keeps its checkpoint too, and stays whole until an operator deletes it.
  */
 final class FormerSegments {
   private static final Logger LOG = LoggerFactory.getLogger(FormerSegments.class);
@@ -142,20 +140,13 @@ final class FormerSegments {
     LOG.warn("the outvoted feed is kept as files/{}*", mark);
   }
 
-  /**
-   * Makes each outvoted feed so much older. One that is old loses its checkpoint, and then goes
-   * like any other spare. Gives how the names of those begin.
-   */
-  static List<String> letOldGo(Disk disk, long millis, long oldMillis) throws IOException {
-    List<String> old = new ArrayList<>();
+  /** Makes each outvoted feed so much older, and gives the age of the oldest. */
+  static long age(Disk disk, long millis) throws IOException {
+    long oldest = 0;
     for (String mark : marksOf(disk.list().stream().filter(KEPT.asMatchPredicate()).toList())) {
-      if (FileAge.add(disk, mark, millis) >= oldMillis) {
-        disk.delete(mark + LogCheckpoint.FILE);
-        FileAge.forget(disk, mark);
-        old.add(mark);
-      }
+      oldest = Math.max(oldest, FileAge.add(disk, mark, millis));
     }
-    return old;
+    return oldest;
   }
 
   private static long position(Disk disk, List<String> names) {

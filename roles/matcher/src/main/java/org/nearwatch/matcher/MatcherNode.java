@@ -135,7 +135,7 @@ public final class MatcherNode implements Node {
       if (vouched) {
         folders.follow(plan.losses(), Math.max(reached, cluster.restoredAt()));
         if (plan.hasStore()) {
-          folders.eraseBy(erasure);
+          folders.ageBy(erasure);
         }
         planWaits = !plans.isHistoryCurrent() || !runs.hasRuns();
         if (planWaits) {

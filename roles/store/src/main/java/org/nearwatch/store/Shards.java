@@ -48,6 +48,10 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
   /** Between two tries to mend a shard, beside four times as long as the first took. */
   private static final long MEND_PAUSE_MILLIS = 2000;
 
+  private static final String GONE_BACK =
+      ". A recovery was taken back: if it lacks the files/kept-* from before that, return to the"
+          + " recovered log, whose files it keeps";
+
   private final SortedMap<Integer, ShardCopy> copies;
   private final Workshop shop;
   private final Env env;
@@ -329,8 +333,8 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
                 status.trouble(
                     Trouble.Harm.NO_READS,
                     ("it needs a copy of %s (%s), no store node that is up has one, and the feed"
-                            + " cannot make it: start a store node on a disk that has it")
-                        .formatted(shards, lack)));
+                            + " cannot make it: start a store node on a disk that has it%s")
+                        .formatted(shards, lack, shop.folders.hasGoneBack() ? GONE_BACK : "")));
     listBy(ShardCopy::hold)
         .forEach((hold, shards) -> status.trouble(Trouble.Harm.NO_READS, hold.words(shards)));
   }

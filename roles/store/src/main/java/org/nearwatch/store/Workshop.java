@@ -48,7 +48,7 @@ final class Workshop {
     work = new DiskWork(env.loop());
     checkpointMillis = Erasure.checkpointMillis(settings);
     erasure = Erasure.of(settings);
-    folders.eraseBy(erasure);
+    folders.ageBy(erasure);
     reserveBytes = settings.get(Setting.DISK_RESERVE_BYTES);
     env.loop().every(MEASURE_MILLIS, this::measure);
   }

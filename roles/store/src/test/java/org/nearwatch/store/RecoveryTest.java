@@ -191,6 +191,7 @@ class RecoveryTest {
 
     assertThat(fetches).isBetween(1, 4);
     disk.failReads(null);
+    rig.churn(3);
     LeapTest.checkEachAndGoOn(rig);
   }
 

@@ -130,6 +130,10 @@ final class Rig {
   }
 
   Rig(long seed, int shards, Consumer<Rig> prepare, String... hosts) {
+    this(seed, Settings.DEFAULTS.with(Setting.STORE_SHARDS, shards), prepare, hosts);
+  }
+
+  Rig(long seed, Settings settings, Consumer<Rig> prepare, String... hosts) {
     world = new SimWorld(seed);
     truth = new Truth(new SplittableRandom(seed));
     List<NodeSpec> all = new ArrayList<>(SimLog.threeNodes());
@@ -146,8 +150,7 @@ final class Rig {
     spec =
         new ClusterSpec(
             all,
-            Settings.DEFAULTS
-                .with(Setting.STORE_SHARDS, shards)
+            settings
                 .with(Setting.RETENTION_BYTES, 0)
                 .with(Setting.RETRY_WINDOW_POSITIONS, 1000)
                 .with(Setting.CHECKPOINT_MILLIS, 2000)

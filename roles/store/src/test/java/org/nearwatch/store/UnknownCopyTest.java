@@ -37,7 +37,7 @@ class UnknownCopyTest {
     LeapTest.checkEachAndGoOn(rig);
 
     ruinCheckpoint("s0");
-    rig.world.runFor(5000);
+    rig.churn(3);
 
     LeapTest.checkEachAndGoOn(rig);
   }

@@ -175,7 +175,7 @@ class ErasureTest {
   }
 
   @Test
-  void filesThatWereSetAsideForAnOperatorGoToo() throws IOException {
+  void filesThatWereSetAsideForAnOperatorAreReportedAndAreAllThatIsLeft() throws IOException {
     Map<Role, String> asides =
         Map.of(Role.LOG, "spare-0000000000000001-", Role.MATCHER, "kept-0-", Role.STORE, "kept-0-");
     for (NodeSpec node : cluster.all()) {
@@ -190,14 +190,17 @@ class ErasureTest {
     bazaar.heal();
     bazaar.write(Bazaar.withdrawal(1));
 
-    bazaar.world.runFor(ERASE_MILLIS / 4);
-    asides.forEach(
-        (role, prefix) ->
-            assertThat(
-                    cluster.all(role).stream()
-                        .flatMap(node -> cluster.machine(node).disk().list().stream()))
-                .anyMatch(name -> name.startsWith(prefix)));
-    bazaar.world.runFor(ERASE_MILLIS * 3 / 4);
+    bazaar.world.runFor(ERASE_MILLIS);
+    for (Role role : KEEPERS) {
+      assertThat(rolesWith(SECRET)).contains(role);
+      assertThat(bazaar.problems()).anyMatch(each -> each.matches(role.label() + "-.* run `rm .*"));
+      for (NodeSpec node : cluster.all(role)) {
+        SimDisk disk = cluster.machine(node).disk();
+        disk.list().stream().filter(name -> name.matches("(kept|spare)-.*")).forEach(disk::delete);
+      }
+      assertThat(rolesWith(SECRET)).doesNotContain(role);
+      bazaar.world.runFor(10_000);
+    }
 
     assertErased();
   }

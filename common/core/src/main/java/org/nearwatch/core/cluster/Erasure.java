@@ -16,8 +16,8 @@ public record Erasure(long stepMillis, long rewriteMillis, long feedMillis) {
   }
 
   /**
-   * For how long files stay that were set aside for an operator. A removed post in them may be half
-   * the time and a step old already.
+   * When an operator is asked to delete the files that were set aside. A removed post in them may
+   * be half the time and a step old already.
    */
   public long setAsideMillis() {
     return rewriteMillis + stepMillis;

@@ -55,6 +55,8 @@ public enum Signal {
   DISK_LEFT_BYTES,
   /** 1 while its files keep removed posts that should have been erased by now. */
   ERASURE_LATE,
+  /** 1 while files that only an operator may delete have removed posts that are due. */
+  SET_ASIDE_OVERDUE,
   STORED_BYTES,
   SHARDS;
 

@@ -213,6 +213,25 @@ public final class Health {
               + " cannot erase removed posts within erase_seconds: start or release any store node"
               + " that is down, and free or replace any disk that is full or failing");
     }
+    setAsideFiles();
+  }
+
+  /** While a shard has no live copy, those files may be all that is left of it. */
+  private void setAsideFiles() {
+    List<String> keepers =
+        upNodes().stream()
+            .filter(status -> status.ready() && status.get(Signal.SET_ASIDE_OVERDUE) > 0)
+            .map(status -> status.node().name())
+            .toList();
+    ShardCopies copies = new ShardCopies(plan, roster);
+    if (!keepers.isEmpty()
+        && plan.shards().stream().noneMatch(shard -> copies.liveHolders(shard).isEmpty())) {
+      add(
+          Harm.AT_RISK,
+          listed(keepers)
+              + " cannot erase the removed posts in the files that let you take a recovery back: if"
+              + " you will not go back, run `rm -f files/kept-* files/spare-*` in their folders");
+    }
   }
 
   private void wrongClocks(List<String> nodes, String side, boolean tied) {
