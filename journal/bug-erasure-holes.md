@@ -7,13 +7,13 @@
 | The feed, while a matcher was down | The log kept it for that matcher's checkpoint | With a store that only saves a rebuild, so old feed goes once the matcher has been silent for T/4 |
 | The feed, while a store node was down | Any one disk could bring its shards back | The same, if two other holders of each of its shards are up. Otherwise it stays, and is reported |
 | A matcher that restarted often | Its first erasing round came 3 to 6 hours after each start | It counts its running time across restarts |
-| `kept-*` and `spare-*` | Only an operator deleted them | They go after 5T/16 of running time |
+| `kept-*` and `spare-*` | Only an operator deleted them | They are reported after 5T/16 of running time |
 | A full or failing disk | Nothing can be rewritten | It stays, and is reported |
 
 T is `erase_seconds`. An ended subscription had no stated limit, but left by the same ways already; it now has a test and a sentence.
 
 **Two promises collided.** [Kept folders](kept-folders.md) were never to be deleted by a timer, since they are the way back from a forced recovery. But they hold every post of that moment, for good. With a store, the posts that the log lost
-live on in the running copies, and going back after 30 hours would lose 30 hours of writes. So erasure wins there, and the manual says to copy the files if in doubt. Without a store nothing changes. Where erasing could lose posts, as with one copy of a shard up, it loses.
+live on in the running copies, and going back after 30 hours would lose 30 hours of writes. So erasure won there at first, which [was wrong](bug-erasure-deletes-last-copies.md). Without a store nothing changes. Where erasing could lose posts, as with one copy of a shard up, it loses.
 
 **Running time, not dates.** A date in a file would let one fast clock delete a kept folder at once. The leap's position gives a date for free, but a node that returned late would then lose its files as it made them.
 So `FileAge` counts steady time in the name of an empty file, which a full disk can still rename.
