@@ -25,7 +25,14 @@ Hashing the records too would make each removal read its record. The feed's chec
 Copies note it after the first tick of each second of the log's clock, and after their last. So busy and idle copies both have positions in common, and nobody has to agree on any.
 The odd copy is not replaced by itself: a wrong copy that has been fetched once would outvote the right one. Of two that differ, neither answers. A node that restarts may answer for the second until it has compared again.
 
-## A stale node, still open
+## Tests that now need an operator
 
-After two log disks have been rolled back, a store node that cannot reach the new log answers from the lost history (`PartedHistoryTest`). Nothing has been tried. A lease would also stop every read while the log is merely down.
-The likely fix is for each asker to send its runs when a link opens and when they change. A copy then refuses if it lacks the run that the asker has at the copy's position.
+Four cases healed unaided in 0.4.0. Each was looked at again, and none can do so without a loss.
+
+| Test | What 0.4.0 demanded | Why not |
+|---|---|---|
+| `LeapTest.aFurtherCopyThatReturnsLateChangesNoAnswer`, `aCopyThatWasPassedOverDoesNotWinTheNextRecovery` | That the further copy be replaced | It is alone in having 30 acknowledged posts. The tests still require that the shard answer, and rightly, with no operator |
+| `LeapTest.ifTheChosenCopyIsLostBeforeItIsFetchedTheNextOneWins` | That the next copy win while the chosen one's node is silent | A pause looks the same, and [lost writes](bug-recovery-drops-paused-winner.md) |
+| `RecoveryTest.aCopyOfAnotherHistoryIsReplacedOnlyOnAnOperatorsWord` | That a copy with another checksum be replaced | After a rollback it is the one with the acknowledged writes |
+
+`AnswersTest.bodiesThatAFullLinkHasNoRoomForAreNotRead` again requires that the first ask read all its bodies. It asks for seven, where an answer now ends.

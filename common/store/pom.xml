@@ -18,6 +18,11 @@
     </dependency>
     <dependency>
       <groupId>org.nearwatch</groupId>
+      <artifactId>nearwatch-feed</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.nearwatch</groupId>
       <artifactId>nearwatch-testkit</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

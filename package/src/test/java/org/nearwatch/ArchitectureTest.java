@@ -47,7 +47,7 @@ class ArchitectureTest {
     "runtime, core",
     "feed, core",
     "engine, core",
-    "storage, core",
+    "storage, core feed",
     "store, core feed replica storage",
     "replica, core feed",
     "log, core feed",

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.io.Address;
@@ -24,6 +25,7 @@ import org.nearwatch.core.record.Terms;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.feed.Runs;
 import org.nearwatch.storage.StoreProtocol.Word;
 
 /** Gets each ask answered by one copy of its shard, over one link to each store node. */
@@ -45,6 +47,7 @@ final class Asker {
   private final Env env;
   private final Loop loop;
   private final long patienceMillis;
+  private final Supplier<Runs> runs;
   private final SortedMap<String, Line> lines = new TreeMap<>();
   private final Map<Long, Ask<?>> asks = new LinkedHashMap<>();
 
@@ -54,7 +57,8 @@ final class Asker {
   private Loop.@Nullable Timer review;
   private long numbers = StoreProtocol.GREETING + 1;
 
-  Asker(Env env, long patienceMillis) {
+  Asker(Env env, long patienceMillis, Supplier<Runs> runs) {
+    this.runs = runs;
     this.env = env;
     this.patienceMillis = patienceMillis;
     loop = env.loop();
@@ -188,6 +192,7 @@ final class Asker {
     private long owedBytes;
     private final Map<Integer, Long> passedOverUntilMillis = new HashMap<>();
     private long heardAtMillis;
+    private Runs told = Runs.NONE;
 
     Line(Address address) {
       this.address = address;
@@ -256,7 +261,23 @@ final class Asker {
           || loop.nowMillis() < passedOverUntilMillis.getOrDefault(shard, Long.MIN_VALUE);
     }
 
+    @Override
+    public void onOpen(Link opened) {
+      told = Runs.NONE;
+    }
+
+    private void tellRuns() {
+      Runs latest = runs.get();
+      if (!latest.equals(told) && link.version() > 1) {
+        WireWriter message = new WireWriter().varint(StoreProtocol.GREETING);
+        latest.write(message);
+        link.send(message);
+      }
+      told = latest;
+    }
+
     void send(Ask<?> ask) {
+      tellRuns();
       heardAtMillis = owed.isEmpty() ? loop.nowMillis() : heardAtMillis;
       int bytes = ask.query.answerBytes(link.version());
       owed.put(ask.number, bytes);

@@ -19,6 +19,7 @@ import org.nearwatch.core.record.Records;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.feed.Runs;
 import org.nearwatch.storage.StoreProtocol.Call;
 import org.nearwatch.storage.StoreProtocol.Pace;
 
@@ -47,10 +48,14 @@ public final class StoreClient {
   private final Loop loop;
   private final Asker asker;
 
-  /** It dials nobody until it is given a plan that has a store. */
-  public StoreClient(Env env, long patienceMillis) {
+  /**
+   * It dials nobody until it is given a plan that has a store.
+   *
+   * @param runs gives those of the caller's feed. A copy that has missed one of them refuses
+   */
+  public StoreClient(Env env, long patienceMillis, Supplier<Runs> runs) {
     loop = env.loop();
-    asker = new Asker(env, patienceMillis);
+    asker = new Asker(env, patienceMillis, runs);
   }
 
   /** Give it each plan. Calls may be made once one of those has had a store. */

@@ -8,6 +8,7 @@ import org.nearwatch.core.wire.WireWriter;
  *
  * <pre>
  *   greeting  0  the run:8   a node's first message. Each start of it is another run
+ *   runs    0  the asker's {@code Runs}   since version 2, before the first ask under them
  *   ask     number  shard  least position  a {@link Call}  its content
  *   reply   number  a {@link Word}
  * </pre>

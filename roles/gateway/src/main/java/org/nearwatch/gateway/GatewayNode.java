@@ -137,7 +137,7 @@ public final class GatewayNode implements Node {
     trunks = new Trunks(env);
     newDelivery = () -> new DeliveryClient(trunks.own(), seat, limits, watches);
     delivery = newDelivery.get();
-    store = new StoreClient(env, STORE_PATIENCE_MILLIS);
+    store = new StoreClient(env, STORE_PATIENCE_MILLIS, history::runs);
     storeLag = new StoreLag(cluster.settings());
     time = new TimeOfDay(loop);
     expiries = new Expiries(time, cluster.settings());

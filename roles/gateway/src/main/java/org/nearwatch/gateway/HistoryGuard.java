@@ -11,6 +11,7 @@ import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.FeedWriter;
 import org.nearwatch.feed.History;
+import org.nearwatch.feed.Runs;
 
 /**
  * Judges whether the positions and ids that clients bring are of this feed's {@link History}. The
@@ -91,6 +92,10 @@ public final class HistoryGuard implements Seal.Origins {
       issued = last;
     }
     return last.run();
+  }
+
+  Runs runs() {
+    return history.runs();
   }
 
   /** Whether the runs up to a position are known, so that ids and a run for it can be given out. */

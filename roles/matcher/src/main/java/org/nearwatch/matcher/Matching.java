@@ -32,6 +32,7 @@ import org.nearwatch.matcher.copy.Lineage;
 import org.nearwatch.matcher.copy.Stalls;
 import org.nearwatch.matcher.disk.BodyStore;
 import org.nearwatch.matcher.disk.FeedMark;
+import org.nearwatch.matcher.disk.Provenance;
 import org.nearwatch.matcher.disk.Storage;
 import org.nearwatch.matcher.disk.Tips;
 import org.nearwatch.matcher.mending.BodyMender;
@@ -69,6 +70,7 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   private final Loop loop;
   private final BodyStore bodies;
   private final BodyMender mender;
+  private final Provenance provenance;
   private final StoreClient store;
   private final Borrower borrower;
   private final LongPosts longPosts;
@@ -131,7 +133,8 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
         Math.min(cluster.settings().get(Setting.UNWRITTEN_BYTES), room.heap().unwrittenBytes());
     bodies.limitFilesTo(room.heap().fileBytes());
     routes = new RouteClient(env, cluster, this);
-    store = new StoreClient(env, STORE_PATIENCE_MILLIS);
+    provenance = storage.provenance();
+    store = newStoreClient(STORE_PATIENCE_MILLIS);
     mender = new BodyMender(env, logs, store, self, storage, copies, this::holdsMending);
     longPosts = new LongPosts(room.heap().recentPostBytes());
     borrower = new Borrower(loop, store, mender, bodies, longPosts);
@@ -155,6 +158,11 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     unloader = new Unloader(loop, self, copies, room, this::stop);
     new Stalls(env, logs, this::running, this::onHole);
     loop.every(REVIEW_MILLIS, this::review);
+  }
+
+  /** One with links of its own. */
+  public StoreClient newStoreClient(long patienceMillis) {
+    return new StoreClient(env, patienceMillis, provenance::runs);
   }
 
   void follow(Plan plan) {

@@ -18,6 +18,7 @@ import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Shard;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.feed.History;
+import org.nearwatch.feed.Runs;
 import org.nearwatch.store.index.Contents;
 import org.nearwatch.store.index.SegmentFile;
 import org.slf4j.Logger;
@@ -118,6 +119,14 @@ final class ShardCopy {
 
   boolean isLive() {
     return phase == CopyPhase.LIVE;
+  }
+
+  /**
+   * Whether those runs have its position from a leader that it has never heard of. It is then of a
+   * history that the log has lost, which it may not know for want of reaching the log.
+   */
+  boolean hasMissedOneOf(Runs runs) {
+    return ancestry.runs().endOf(runs.at(position)) < 0;
   }
 
   /** Whether the node has anything of the shard, in its heap or on its disk. */

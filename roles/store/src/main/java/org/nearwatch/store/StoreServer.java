@@ -3,6 +3,7 @@ package org.nearwatch.store;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ import org.nearwatch.core.record.Records;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.feed.Runs;
 import org.nearwatch.storage.BodyOrder;
 import org.nearwatch.storage.Listing;
 import org.nearwatch.storage.Lookup;
@@ -95,6 +97,7 @@ final class StoreServer implements LinkHandler {
   private final Map<Integer, ShardCopy> copies;
   private final long run;
   private final LongSupplier overdueMillis;
+  private final Map<Link, Runs> askersRuns = new HashMap<>();
   private List<Ask> waiting = new ArrayList<>();
   private final Map<Ask, Questions> awaitingSweep = new LinkedHashMap<>();
 
@@ -121,7 +124,17 @@ final class StoreServer implements LinkHandler {
 
   @Override
   public void onMessage(Link link, WireReader in) {
-    serve(new Ask(link, in.varlong(), in.varint(), in.varlong(), readCall(in), loop.nowMillis()));
+    long number = in.varlong();
+    if (number == StoreProtocol.GREETING) {
+      askersRuns.put(link, Runs.read(in));
+    } else {
+      serve(new Ask(link, number, in.varint(), in.varlong(), readCall(in), loop.nowMillis()));
+    }
+  }
+
+  @Override
+  public void onClosed(Link link) {
+    askersRuns.remove(link);
   }
 
   /** Answers the asks whose positions have come, and refuses those that have waited too long. */
@@ -157,7 +170,10 @@ final class StoreServer implements LinkHandler {
   /** The copy that may answer, if there is one and the asker can be told. */
   private @Nullable ShardCopy copyFor(Ask ask) {
     ShardCopy copy = copies.get(ask.shard());
-    return copy != null && copy.isLive() && ask.room() > 0 ? copy : null;
+    Runs runs = askersRuns.getOrDefault(ask.link(), Runs.NONE);
+    return copy != null && copy.isLive() && !copy.hasMissedOneOf(runs) && ask.room() > 0
+        ? copy
+        : null;
   }
 
   private void serve(Ask ask) {

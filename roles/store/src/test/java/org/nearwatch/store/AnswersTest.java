@@ -126,9 +126,10 @@ class AnswersTest {
     byte[] body =
         new WireWriter().u8(Records.BODY_HAS_ID).bytes(id).bytes(new byte[postBytes]).toBytes();
     Write post = new Write(Records.post(0, 0, "oboe".getBytes(UTF_8), body), null);
+    // As many as one answer takes.
     long[] positions =
         LongStream.generate(() -> rig.log.append(List.of(post)).getFirst().position())
-            .limit(20)
+            .limit(7)
             .toArray();
     rig.trimPast(positions[positions.length - 1]);
     assertThat(rig.answers()).isTrue();
@@ -139,7 +140,7 @@ class AnswersTest {
 
     assertThat(bytesRead(rig, ask, "asks_answered_total"))
         .as("bytes read for the ask that fills the link")
-        .isGreaterThan(6L * postBytes);
+        .isGreaterThan((long) positions.length * postBytes);
     assertThat(bytesRead(rig, ask, "asks_refused_total"))
         .as("bytes read for the refused ask")
         .isLessThan(3L * postBytes);

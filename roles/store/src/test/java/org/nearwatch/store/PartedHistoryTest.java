@@ -10,7 +10,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.storage.Stored;
-import org.nearwatch.testkit.KnownBug;
 
 /** The log is rolled back and goes on while every store node is away. It is then forced on. */
 class PartedHistoryTest {
@@ -108,9 +107,6 @@ class PartedHistoryTest {
   }
 
   @Test
-  @KnownBug(
-      value = "a store node that cannot reach a rolled-back log answers from the lost history",
-      failsWith = "[an answer from the lost history]")
   void aCopyThatIsCutOffFromTheNewLogDoesNotAnswer() {
     rollBackUnseen(false);
     rig.churn(60);
@@ -121,6 +117,16 @@ class PartedHistoryTest {
     Rig.Heard<List<Stored>> heard =
         rig.call(reply -> rig.client.lookUp(new byte[] {'x'}, rig.end, reply));
     assertThat(heard.position).as("an answer from the lost history").isNegative();
+  }
+
+  @Test
+  void aCopyThatIsCutOffStillAnswersForItsOwnPositionAfterAnElection() {
+    rig.machine("s1").kill();
+    rig.log.addresses().forEach(log -> rig.world.network().cut(log, rig.machine("s0").address()));
+    rig.world.node(rig.log.awaitReady().address()).kill();
+    rig.pad();
+
+    assertThat(rig.answers()).isTrue();
   }
 
   private void pauseStoresAt(long position) {

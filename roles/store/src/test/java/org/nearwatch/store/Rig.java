@@ -48,6 +48,7 @@ import org.nearwatch.feed.History;
 import org.nearwatch.feed.LogLine;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.PlanFollower;
+import org.nearwatch.feed.Runs;
 import org.nearwatch.feed.Testimony;
 import org.nearwatch.feed.Write;
 import org.nearwatch.feed.WriteProtocol;
@@ -114,6 +115,10 @@ final class Rig {
   private final Env user;
   private final Map<String, StoreNode> nodes = new HashMap<>();
   private PlanFollower plans;
+
+  /** As a gateway has them: from the answer to its last write. */
+  private Runs runs = Runs.NONE;
+
   private final RosterClient rosters;
 
   /**
@@ -158,13 +163,19 @@ final class Rig {
     log = new SimLog(world, spec);
     log.witness((tick, _) -> tick.forEach(this::witness));
     user = world.node(USER).boot();
-    client = new StoreClient(user, 2000);
+    client = new StoreClient(user, 2000, () -> runs);
     followPlans();
+    followRuns();
     rosters = new RosterClient(user, spec);
     others.forEach(this::startOther);
     prepare.accept(this);
     stores.keySet().forEach(this::start);
     log.awaitReady();
+  }
+
+  private void followRuns() {
+    runs = Runs.NONE;
+    log.writer().onHistory(history -> runs = history.runs());
   }
 
   private void followPlans() {
@@ -233,6 +244,7 @@ final class Rig {
     log.consensus().goBackTo(image.entries());
     log.specs().forEach(log::start);
     log.restartWriter();
+    followRuns();
     startOther(planner);
   }
 

@@ -19,6 +19,7 @@ import org.nearwatch.core.io.Network;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.feed.Runs;
 import org.nearwatch.feed.Write;
 import org.nearwatch.storage.Sharding;
 import org.nearwatch.storage.StoreClient;
@@ -141,7 +142,7 @@ class WordyBodiesTest {
             env.network().serve(service, acceptor);
           }
         };
-    StoreClient client = new StoreClient(env.with(network), PATIENCE_MILLIS);
+    StoreClient client = new StoreClient(env.with(network), PATIENCE_MILLIS, () -> Runs.NONE);
     client.onPlan(rig.plan());
     Rig.Heard<Long> reached = rig.call(reply -> client.reach(rig.committed, reply));
     assertThat(reached.answer).isNotNull();

@@ -44,7 +44,7 @@ final class Adoption {
   /** {@code progressed} is run after each page. */
   Adoption(Env env, Matching matching, Plan plan, Group group, Engine engine, Runnable progressed) {
     loop = env.loop();
-    store = new StoreClient(env, PATIENCE_MILLIS);
+    store = matching.newStoreClient(PATIENCE_MILLIS);
     store.onPlan(plan);
     this.matching = matching;
     this.plan = plan;

@@ -9,6 +9,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.delivery.Bodies;
+import org.nearwatch.feed.Runs;
 import org.nearwatch.matcher.disk.BodyStore;
 import org.nearwatch.matcher.disk.Storage;
 import org.nearwatch.storage.StoreClient;
@@ -29,7 +30,12 @@ class BorrowerTest {
     bodies.stock(2, posts[1]);
     Bodies own = Bodies.inMemory(env.loop(), bodies::peek);
     var borrower =
-        new Borrower(env.loop(), new StoreClient(env, 1000), own, bodies, new LongPosts(1 << 20));
+        new Borrower(
+            env.loop(),
+            new StoreClient(env, 1000, () -> Runs.NONE),
+            own,
+            bodies,
+            new LongPosts(1 << 20));
     List<byte[][]> answers = new ArrayList<>();
 
     borrower.fetch(1, new long[] {1, 2}, new int[] {firstShard, secondShard}, answers::add);
