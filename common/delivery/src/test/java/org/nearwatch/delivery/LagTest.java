@@ -52,10 +52,10 @@ class LagTest {
     rig.matchers.subList(0, 2).forEach(matcher -> matcher.stalled = true);
     long position = positionSoon(rig);
     rig.world.runFor(30_000);
-    assertThat(rig.client.hasMatched(position)).isFalse();
+    assertThat(rig.client.matched()).isLessThan(position);
     assertThat(rig.client.lags().slowestGroup()).isGreaterThan(29_000);
     rig.matchers.getFirst().stalled = false;
-    rig.world.await("the position", 300, () -> rig.client.hasMatched(position));
+    rig.world.await("the position", 300, () -> rig.client.matched() >= position);
   }
 
   /** A matcher says nothing during a step. In each 8 s these get through 2 s of the feed. */
@@ -66,12 +66,12 @@ class LagTest {
     for (int step = 1; step <= 8; step++) {
       slow.forEach(matcher -> matcher.node.setPaused(true));
       long position = positionSoon(rig);
-      assertThat(rig.world.runUntil(() -> rig.client.hasMatched(position), 6900)).isFalse();
+      assertThat(rig.world.runUntil(() -> rig.client.matched() >= position, 6900)).isFalse();
       for (TestMatcher matcher : slow) {
         matcher.lagTicks = (6 * step + 3) * TICKS_A_SECOND;
         matcher.node.setPaused(false);
       }
-      assertThat(rig.world.runUntil(() -> rig.client.hasMatched(position), 1000)).isFalse();
+      assertThat(rig.world.runUntil(() -> rig.client.matched() >= position, 1000)).isFalse();
     }
   }
 
@@ -80,7 +80,7 @@ class LagTest {
     Rig rig = busyRig(4, 4);
     rig.matchers.subList(0, 2).forEach(matcher -> matcher.node.kill());
     long position = positionSoon(rig);
-    rig.world.await("the position", 16_000, () -> rig.client.hasMatched(position));
+    rig.world.await("the position", 16_000, () -> rig.client.matched() >= position);
   }
 
   private static long positionSoon(Rig rig) {

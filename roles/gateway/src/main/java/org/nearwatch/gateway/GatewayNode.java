@@ -158,9 +158,7 @@ public final class GatewayNode implements Node {
     changer = new PlanChanger(loop, plans, writer);
     singles = new WriteCoalescer(loop, writer::append);
     storeProgress = new StoreProgress(store);
-    shares =
-        new FairShare(
-            loop, this::isMatched, () -> delivery.lags().slowestCopy(), writer::mayBeAbandoned);
+    shares = new FairShare(loop, this::progress, writer::mayBeAbandoned);
     loop.every(REVIEW_MILLIS, this::reviewLag);
     loop.every(REVIEW_MILLIS, this::vouchForPlan);
     loop.every(ROSTER_MILLIS, this::reviewGroups);
@@ -500,8 +498,11 @@ public final class GatewayNode implements Node {
     shares.review();
   }
 
-  private boolean isMatched(long position) {
-    return position <= storeProgress.position() && delivery.hasMatched(position);
+  private FairShare.Headway progress() {
+    return new FairShare.Headway(
+        position(),
+        Math.min(storeProgress.position(), delivery.matched()),
+        delivery.lags().slowestCopy());
   }
 
   private void vouchForPlan() {

@@ -124,9 +124,9 @@ public final class DeliveryClient implements CopyDirectory {
     return directory.lags();
   }
 
-  /** Whether every group has a copy at or past a position, but for those long out of service. */
-  public boolean hasMatched(long position) {
-    return directory.hasMatched(position);
+  /** The position that a copy of every group has reached, but for those long out of service. */
+  public long matched() {
+    return directory.matched();
   }
 
   /** How many of the plan's groups have no copy on offer, and so cannot be read. */

@@ -107,7 +107,7 @@ final class Directory implements Source.Attention {
   private long highest;
   private long highestTick;
 
-  /** A position that {@link #hasMatched} has found every group to have reached. */
+  /** The least position that {@link #matched()} has found so far. */
   private long matched;
 
   private Pace pace = new Pace(DeliveryProtocol.QUIET_MILLIS, DeliveryProtocol.LEAST_CREDIT_BYTES);
@@ -388,18 +388,13 @@ final class Directory implements Source.Attention {
     return lags;
   }
 
-  boolean hasMatched(long position) {
-    if (position > matched && position <= highest) {
-      matched = highest;
-      restlessGroups().filter(Source::isBetweenCopies).forEach(source -> holdBack(source.served));
-      for (MatcherLink link : links.values()) {
-        if (matched >= position) {
-          link.offers.forEachBelow(matched, copy -> holdBack(copy.source));
-        }
-      }
-      matched = matched >= position ? matched : 0;
+  long matched() {
+    matched = highest;
+    restlessGroups().filter(Source::isBetweenCopies).forEach(source -> holdBack(source.served));
+    for (MatcherLink link : links.values()) {
+      link.offers.forEachBelow(matched, copy -> holdBack(copy.source));
     }
-    return position <= matched;
+    return matched;
   }
 
   private void holdBack(Source source) {

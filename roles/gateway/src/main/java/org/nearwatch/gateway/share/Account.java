@@ -16,11 +16,20 @@ final class Account {
    */
   private static final double OVERDRAFT_MILLIS = 120;
 
+  /** So it outlasts a refusal, the caller's rest and its next request. */
+  private static final long GREED_LASTS_MILLIS = 2 * FairShare.PATIENCE_MILLIS;
+
   /** For a connection, the account of all that count as one {@link WriterCount writer} with it. */
   private final @Nullable Account pool;
 
   /** The {@link Estimate} of what it has sent, and is not matched yet. */
   double unmatched;
+
+  /** In a pool, the greedy connections' part of that. */
+  private double unmatchedOfGreedy;
+
+  private boolean isGreedy;
+  private long greedyUntilMillis;
 
   /** That of what it has lately sent, fading. */
   double sent;
@@ -63,7 +72,44 @@ final class Account {
     unmatched = unmatchedPieces == 0 ? 0 : unmatched + estimateMillis;
     if (pool != null) {
       pool.owe(estimateMillis, pieces);
+      pool.oweForGreedy(isGreedy ? estimateMillis : 0);
     }
+  }
+
+  private void oweForGreedy(double estimateMillis) {
+    unmatchedOfGreedy = unmatchedPieces == 0 ? 0 : unmatchedOfGreedy + estimateMillis;
+  }
+
+  /** Whether it is a connection that wants more than there is. The rest of its pool go first. */
+  boolean isGreedy() {
+    return isGreedy;
+  }
+
+  /** Whether it is not greedy, and others in its pool are. */
+  boolean goesFirst() {
+    return !isGreedy && writer().unmatchedOfGreedy >= Estimate.WRITE_MILLIS;
+  }
+
+  void markGreedy(long nowMillis) {
+    if (pool != null) {
+      greedyUntilMillis = nowMillis + GREED_LASTS_MILLIS;
+      setGreedy(true);
+    }
+  }
+
+  private void setGreedy(boolean value) {
+    if (pool != null && value != isGreedy) {
+      isGreedy = value;
+      pool.oweForGreedy(value ? unmatched : -unmatched);
+    }
+  }
+
+  /** What it may add if its writer may owe so much. Half of that is sure for those not greedy. */
+  double roomWithin(double level) {
+    double left = level - writer().debt();
+    return isGreedy
+        ? left
+        : left + Math.max(0, writer().price * writer().unmatchedOfGreedy - level / 2);
   }
 
   /** What its writes cost, over their estimate. */
@@ -136,6 +182,10 @@ final class Account {
     if (pool != null) {
       pool.close(estimateMillis, billedMillis, complete);
     }
+  }
+
+  void review(long nowMillis) {
+    setGreedy(isGreedy && nowMillis < greedyUntilMillis);
   }
 
   /** A price rises with the first bill that shows it, and falls only once all are in. */

@@ -1,5 +1,7 @@
 package org.nearwatch.gateway.share;
 
+import static org.nearwatch.gateway.share.FeedQueue.LONGEST_WAY_MILLIS;
+
 import org.nearwatch.core.cluster.Roster;
 
 /**
@@ -29,9 +31,6 @@ final class Allowance {
   /** What is left for a gateway however busy the others keep the nodes. */
   private static final double LEAST_PART = 0.05;
 
-  /** A longer lag, while writes are being matched, shows that some node has no time to spare. */
-  private static final double LONGEST_WAY_MILLIS = 500;
-
   /** The estimate that a new caller may have under way: 40 posts of 900 bytes, or 900 of 40. */
   private static final double FIRST_TRUST_MILLIS = 10;
 
@@ -40,12 +39,6 @@ final class Allowance {
 
   /** Writes beyond the usual rate may cost many times their price, until their bill comes. */
   private static final double MOST_GROWTH = 1.5;
-
-  /**
-   * A lag that has grown so long while writes were matched is from a load that no bill shows. That
-   * is then held to this lag, and has ended at half of it.
-   */
-  private static final double LONGEST_LAG_MILLIS = 10_000;
 
   /** So one large batch is stored whole, also by a cluster that has just started. */
   private static final double LONGEST_FINISH_MILLIS = 10_000;
@@ -56,6 +49,7 @@ final class Allowance {
   private final ShareLedger ledger;
   private final Billing billing;
   private final WriterCount writers;
+  private final FeedQueue queue = new FeedQueue();
   private double budget;
   private double lagMillis;
   private double trustMillis;
@@ -64,7 +58,11 @@ final class Allowance {
   /** A writer may owe this much, though the budget is used up. */
   private double level;
 
-  private boolean overrun;
+  /** This gateway's part of the feed's queue. */
+  private double part;
+
+  /** How many unmatched writes this gateway may have, whatever they seem to cost. */
+  private double mostWrites;
 
   Allowance(ShareLedger ledger, WriterCount writers) {
     this.writers = writers;
@@ -86,15 +84,15 @@ final class Allowance {
     return hasOneWriter() ? AIM_ALONE_MILLIS : AIM_MILLIS;
   }
 
-  void review(long nowMillis) {
+  void review(FairShare.Headway headway, long nowMillis) {
+    queue.review(headway.matched(), headway.end(), nowMillis);
     reviewedAtMillis = nowMillis;
     lagMillis = ledger.lagMillis(nowMillis);
     long standstill = ledger.standstillMillis(nowMillis);
-    overrun = lagMillis - standstill > (overrun ? LONGEST_LAG_MILLIS / 2 : LONGEST_LAG_MILLIS);
     double ours = Math.clamp(ledger.use() + billing.spare(), LEAST_PART, 1);
     double hadMillis =
         ledger.use() * lagMillis
-            + billing.spare() * Math.min(lagMillis, LONGEST_WAY_MILLIS + standstill);
+            + billing.spare() * Math.min(lagMillis, (double) (LONGEST_WAY_MILLIS + standstill));
     double sure = hasOneWriter() ? SURE_SHARE_ALONE : SURE_SHARE;
     // With the root, the gateway that takes most of the time is the first to run out.
     double slack = (1 - sure) * aimMillis() * (hasOneWriter() ? ours : Math.sqrt(ours));
@@ -106,8 +104,17 @@ final class Allowance {
       // Among many nodes one is always full, as in a move. It matters only once a queue forms.
       budget = Math.max(budget, (1 - billing.busiestRole()) * LONGEST_WAY_MILLIS);
     }
+    part =
+        Math.clamp(
+            (double) ledger.queuedWrites() / (double) Math.max(1, queue.length()), LEAST_PART, 1);
+    // A queue that will take much less than its oldest write has waited is left from a fault.
+    mostWrites = part * queue.mostPositions(SURE_SHARE_ALONE * lagMillis);
+    if (queue.isFull()) {
+      budget = Math.min(budget, mostWrites * ledger.millisEach());
+    }
     trustMillis =
-        FIRST_TRUST_MILLIS * (overrun ? 1 : StrictMath.pow(2, lagMillis / TRUST_DOUBLES_MILLIS));
+        FIRST_TRUST_MILLIS
+            * Math.max(1, part * StrictMath.pow(2, lagMillis / TRUST_DOUBLES_MILLIS));
     level = fairLevel();
   }
 
@@ -136,8 +143,13 @@ final class Allowance {
     double share = Math.max((budget - ledger.debt()) / rivals, equalPart - account.debt());
     Account writer = account.writer();
     return Math.min(
-        Math.max(share, level - writer.debt()),
+        Math.max(share, account.roomWithin(level)),
         Math.max(trustLeft(account), trustLeft(writer)) * account.price());
+  }
+
+  /** Whether a request of this cost would leave others nothing of the room for going first. */
+  boolean isLarge(double millis) {
+    return millis > level / 2;
   }
 
   /**
@@ -147,19 +159,33 @@ final class Allowance {
     return trustMillis
         - account.unmatched
         + account.matchedWithin(aimMillis(), reviewedAtMillis)
-        + account.billedRate() * (overrun ? LONGEST_LAG_MILLIS : MOST_GROWTH * lagMillis);
+        + account.billedRate() * MOST_GROWTH * lagMillis;
   }
 
   /**
    * Whether a write that can wait no longer had better go than be refused. With one writer, a few
-   * overloaded nodes among many idle ones are left to the planner.
+   * overloaded nodes among many idle ones are left to the planner. With several, the nodes may be
+   * idle for a stall, after which the others would have to wait for all that went meanwhile.
    */
-  boolean isIdle() {
-    return !overrun && (hasOneWriter() ? billing.busiestRole() : billing.busiestNode()) < IDLE;
+  boolean hasIdleTime(Account account, double millis) {
+    return hasOneWriter()
+        ? billing.busiestRole() < IDLE
+        : billing.busiestNode() < IDLE
+            && account.writer().debt() + millis <= SURE_SHARE * part * lagMillis;
+  }
+
+  /** Whether the feed's queue has room for so many more of this gateway's writes. */
+  boolean queueTakes(int writes) {
+    return (double) (ledger.owedWrites() + writes) <= mostWrites;
+  }
+
+  /** By how much so many writes would lengthen that queue. */
+  double queueMillis(int writes) {
+    return writes * queue.millisEach();
   }
 
   /** Whether a batch that has begun and can wait no longer may end, if that takes so long. */
   boolean mayFinish(double millis) {
-    return hasOneWriter() && !overrun && ledger.debt() + millis <= LONGEST_FINISH_MILLIS;
+    return hasOneWriter() && ledger.debt() + millis <= LONGEST_FINISH_MILLIS;
   }
 }

@@ -8,7 +8,7 @@ import org.nearwatch.feed.Write;
  * popular words. A caller's {@link Account#price} corrects it.
  */
 final class Estimate {
-  private static final double WRITE_MILLIS = 0.001;
+  static final double WRITE_MILLIS = 0.001;
   private static final double WORD_BYTE_MILLIS = 0.000_25;
   private static final double BYTE_MILLIS = 0.000_004;
 

@@ -11,7 +11,7 @@ import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.io.Loop;
@@ -33,6 +33,9 @@ public final class FairShare {
   /** It leaves the last piece a second of the time that a request may take. */
   static final long PATIENCE_MILLIS = 4000;
 
+  /** No pause or surge holds a request for so long. */
+  private static final long GREEDY_MILLIS = 1000;
+
   /** While somebody waits. Positions come no more often. */
   private static final long REVIEW_MILLIS = 10;
 
@@ -53,6 +56,15 @@ public final class FairShare {
     void append(List<Write> writes, Consumer<List<Outcome>> done);
   }
 
+  /**
+   * How far the cluster has come.
+   *
+   * @param end the feed's last position
+   * @param matched the position that every group and every shard has worked through
+   * @param slowestCopyMillis the greatest lag of any copy in service
+   */
+  public record Headway(long end, long matched, long slowestCopyMillis) {}
+
   private record Request(
       Account account,
       WriterCount.Writer writer,
@@ -67,6 +79,11 @@ public final class FairShare {
       return beganMillis + MILLIS_BEHIND_FOR_A_WRITE * writes.size();
     }
 
+    /** What its writes cost, from one of them on. */
+    double millisFrom(int first) {
+      return account.price() * writes.stream().skip(first).mapToDouble(Estimate::millis).sum();
+    }
+
     void end(Outcome ofTheRest) {
       outcomes.addAll(Collections.nCopies(writes.size() - outcomes.size(), ofTheRest));
       done.accept(outcomes);
@@ -74,8 +91,7 @@ public final class FairShare {
   }
 
   private final Loop loop;
-  private final LongPredicate isMatched;
-  private final LongSupplier slowestCopyMillis;
+  private final Supplier<Headway> headway;
   private final LongPredicate mayBeAbandoned;
   private final ShareLedger ledger;
   private final Allowance allowance;
@@ -92,18 +108,11 @@ public final class FairShare {
   /**
    * Makes one that knows of no caller.
    *
-   * @param isMatched says whether the cluster has worked through a position
-   * @param slowestCopyMillis gives the greatest lag of any copy in service
    * @param mayBeAbandoned says of a request of some age whether its caller may have given it up
    */
-  public FairShare(
-      Loop loop,
-      LongPredicate isMatched,
-      LongSupplier slowestCopyMillis,
-      LongPredicate mayBeAbandoned) {
+  public FairShare(Loop loop, Supplier<Headway> headway, LongPredicate mayBeAbandoned) {
     this.loop = loop;
-    this.isMatched = isMatched;
-    this.slowestCopyMillis = slowestCopyMillis;
+    this.headway = headway;
     this.mayBeAbandoned = mayBeAbandoned;
     ledger = new ShareLedger(loop.nowMillis());
     allowance = new Allowance(ledger, writers);
@@ -153,9 +162,10 @@ public final class FairShare {
   /** To be called every few ticks. */
   public void review() {
     reviewedAtMillis = loop.nowMillis();
-    ledger.advance(isMatched, allowance.aimMillis(), reviewedAtMillis);
-    allowance.review(reviewedAtMillis);
-    bulk.review(slowestCopyMillis.getAsLong(), reviewedAtMillis);
+    Headway now = headway.get();
+    ledger.advance(now.matched(), allowance.aimMillis(), reviewedAtMillis);
+    allowance.review(now, reviewedAtMillis);
+    bulk.review(now.slowestCopyMillis(), reviewedAtMillis);
     if (!waiting.isEmpty()) {
       serveWaiting();
     }
@@ -176,7 +186,8 @@ public final class FairShare {
 
   private void offer(Request request) {
     Account account = request.account();
-    writers.note(request.writer(), loop.nowMillis());
+    writers.note(
+        account.isGreedy() ? request.writer().greedy() : request.writer(), loop.nowMillis());
     if (loop.nowMillis() - reviewedAtMillis >= REVIEW_MILLIS) {
       review();
     }
@@ -223,6 +234,9 @@ public final class FairShare {
     for (Map.Entry<Account, Queue<Request>> caller : callers) {
       Queue<Request> requests = caller.getValue();
       requests.removeIf(request -> isOverdue(request) && overdue.add(request));
+      if (requests.stream().anyMatch(this::showsGreed)) {
+        caller.getKey().markGreedy(loop.nowMillis());
+      }
       while (!requests.isEmpty() && room(requests.element(), rivals) > 0) {
         Request next = requests.remove();
         sendPiece(next, room(next, rivals));
@@ -232,6 +246,11 @@ public final class FairShare {
     waiting.values().removeIf(Queue::isEmpty);
     overdue.forEach(this::settle);
     reviewSoon();
+  }
+
+  private boolean showsGreed(Request held) {
+    return loop.nowMillis() - held.beganMillis() >= GREEDY_MILLIS
+        || (held.account().goesFirst() && allowance.isLarge(held.millisFrom(0)));
   }
 
   private boolean isOverdue(Request request) {
@@ -246,8 +265,7 @@ public final class FairShare {
   private void settle(Request request) {
     if (isAbandoned(request)) {
       request.end(UNKNOWN);
-    } else if ((allowance.isIdle() || mayFinish(request))
-        && request.account().unansweredBytes < UNANSWERED_BYTES) {
+    } else if (mayFinish(request) && request.account().unansweredBytes < UNANSWERED_BYTES) {
       sendPiece(request, Double.POSITIVE_INFINITY);
     } else {
       request.end(OVER_SHARE);
@@ -255,9 +273,15 @@ public final class FairShare {
   }
 
   private boolean mayFinish(Request request) {
-    List<Write> rest = request.writes().subList(request.outcomes().size(), request.writes().size());
-    double millis = request.account().price() * rest.stream().mapToDouble(Estimate::millis).sum();
-    return (!request.outcomes().isEmpty() && waiting.isEmpty() && allowance.mayFinish(millis))
+    int rest = request.writes().size() - request.outcomes().size();
+    double millis = request.millisFrom(request.outcomes().size());
+    if (!allowance.queueTakes(rest)) {
+      return request
+          .account()
+          .takeOverdraft(Math.max(millis, allowance.queueMillis(rest)), loop.nowMillis());
+    }
+    return allowance.hasIdleTime(request.account(), millis)
+        || (!request.outcomes().isEmpty() && waiting.isEmpty() && allowance.mayFinish(millis))
         || request.account().takeOverdraft(millis, loop.nowMillis());
   }
 
@@ -276,7 +300,8 @@ public final class FairShare {
       estimate += Estimate.millis(writes.get(to++));
     }
     bulk.send(Write.count(writes.subList(from, to), Records.SUBSCRIBE));
-    ShareLedger.Piece piece = ledger.send(request.account(), estimate, bytes, loop.nowMillis());
+    ShareLedger.Piece piece =
+        ledger.send(request.account(), to - from, estimate, bytes, loop.nowMillis());
     request
         .log()
         .append(writes.subList(from, to), outcomes -> onAnswered(request, piece, outcomes));

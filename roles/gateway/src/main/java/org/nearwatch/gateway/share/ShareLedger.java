@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 
 /**
  * Follows each piece that goes to the log until it is matched and billed, and keeps the accounts.
@@ -35,6 +35,7 @@ final class ShareLedger {
   static final class Piece {
     private final Account account;
     final double estimate;
+    private final int writes;
     private final int bytes;
     private final long sentAtMillis;
     private long first;
@@ -43,7 +44,8 @@ final class ShareLedger {
     private double billed;
     private boolean isOpen;
 
-    private Piece(Account account, double estimate, int bytes, long sentAtMillis) {
+    private Piece(Account account, int writes, double estimate, int bytes, long sentAtMillis) {
+      this.writes = writes;
       this.account = account;
       this.estimate = estimate;
       this.bytes = bytes;
@@ -62,8 +64,16 @@ final class ShareLedger {
   private final LinkedHashSet<Piece> unanswered = new LinkedHashSet<>();
   private final ArrayDeque<Piece> unmatched = new ArrayDeque<>();
   private final ArrayDeque<Piece> unbilled = new ArrayDeque<>();
+
+  /** Those that are billed, and were matched while the oldest unmatched one waited. */
+  private final ArrayDeque<Piece> billed = new ArrayDeque<>();
+
   private final NavigableMap<Long, Piece> byFirst = new TreeMap<>();
   private double debt;
+  private long owedWrites;
+  private long unansweredWrites;
+  private double lastMillisEach = Estimate.WRITE_MILLIS;
+  private long matched;
   private double recentCost;
   private double use;
   private long billsReach;
@@ -91,9 +101,11 @@ final class ShareLedger {
     return new Account(pool.price(), pool);
   }
 
-  Piece send(Account account, double estimate, int bytes, long nowMillis) {
+  Piece send(Account account, int writes, double estimate, int bytes, long nowMillis) {
     movedAtMillis = debtors.isEmpty() ? nowMillis : movedAtMillis;
-    Piece piece = new Piece(account, estimate, bytes, nowMillis);
+    Piece piece = new Piece(account, writes, estimate, bytes, nowMillis);
+    unansweredWrites += writes;
+    owedWrites += writes;
     unanswered.add(piece);
     debtors.add(account);
     account.owe(estimate, 1);
@@ -101,12 +113,14 @@ final class ShareLedger {
     account.unansweredBytes += bytes;
     debt += estimate * account.price();
     recentCost += estimate * account.price();
+    lastMillisEach = estimate * account.price() / writes;
     return piece;
   }
 
   /** Takes the positions that it has got. Both are 0 if it is known to have none. */
   void answered(Piece piece, long first, long last) {
     unanswered.remove(piece);
+    unansweredWrites -= piece.writes;
     piece.account.unansweredBytes -= piece.bytes;
     piece.first = first;
     piece.last = last;
@@ -119,24 +133,29 @@ final class ShareLedger {
   }
 
   /** Ends the debt for the pieces whose last positions are matched. */
-  void advance(LongPredicate isMatched, double aimMillis, long nowMillis) {
-    while (!unmatched.isEmpty() && isMatched.test(unmatched.getFirst().last)) {
+  void advance(long matchedNow, double aimMillis, long nowMillis) {
+    // Other gateways' writes may stand first. That is no standstill.
+    if (!unmatched.isEmpty() && matchedNow > Math.min(matched, unmatched.getFirst().last - 1)) {
       if (isStalled(nowMillis) && nowMillis - movedAtMillis >= standstillMillis(nowMillis)) {
         stalledFromMillis = movedAtMillis;
         stalledToMillis = nowMillis;
       }
+      movedAtMillis = nowMillis;
+    }
+    matched = matchedNow;
+    while (!unmatched.isEmpty() && unmatched.getFirst().last <= matched) {
       Piece piece = unmatched.removeFirst();
       release(piece);
       piece.account.onMatched(piece.estimate, aimMillis, nowMillis);
       piece.matchedAtMillis = nowMillis;
       unbilled.add(piece);
-      movedAtMillis = nowMillis;
     }
   }
 
   private void release(Piece piece) {
     Account account = piece.account;
     account.owe(-piece.estimate, -1);
+    owedWrites -= piece.writes;
     debt -= piece.estimate * account.price();
     if (account.unmatchedPieces == 0) {
       debtors.remove(account);
@@ -187,6 +206,7 @@ final class ShareLedger {
       Piece piece = unbilled.removeFirst();
       close(piece, isBilled(piece, nowMillis));
       billedThrough = Math.max(billedThrough, piece.last);
+      billed.add(piece);
     }
     while (!unmatched.isEmpty()
         && (isOverfull() || nowMillis - unmatched.getFirst().sentAtMillis > WRITE_OFF_MILLIS)) {
@@ -206,15 +226,32 @@ final class ShareLedger {
     recentCost = 0;
     for (Account account : accounts.values()) {
       account.reprice(everyone.price(), kept);
+      account.review(nowMillis);
       account.sent *= RATE_MEMORY_MILLIS / (RATE_MEMORY_MILLIS + millis);
       recentCost += account.sent * account.price();
     }
     debt = debtors.stream().mapToDouble(Account::debt).sum();
     if (!isStalled(nowMillis)) {
-      use =
-          unbilled.stream().mapToDouble(each -> each.estimate * each.account.price()).sum()
-              / BILLING_MILLIS;
+      measureUse(nowMillis);
     }
+  }
+
+  /**
+   * It takes a whole lag to see every gateway's writes matched. Over less, each gateway in turn
+   * would seem to have the nodes to itself, and fill the whole queue anew.
+   */
+  private void measureUse(long nowMillis) {
+    long millis = Math.max(BILLING_MILLIS, lagMillis(nowMillis) - standstillMillis(nowMillis));
+    while (!billed.isEmpty()
+        && (billed.size() > MOST_PIECES
+            || nowMillis - billed.getFirst().matchedAtMillis >= millis)) {
+      billed.removeFirst();
+    }
+    use =
+        Stream.concat(billed.stream(), unbilled.stream())
+                .mapToDouble(each -> each.estimate * each.account.price())
+                .sum()
+            / (double) millis;
   }
 
   private static boolean isBilled(Piece piece, long nowMillis) {
@@ -232,6 +269,24 @@ final class ShareLedger {
   /** That of all callers. */
   double debt() {
     return debt;
+  }
+
+  /** How many writes that is for. */
+  long owedWrites() {
+    return owedWrites;
+  }
+
+  /** Those of them that are in the feed, and still wait there. */
+  long queuedWrites() {
+    Piece next = unmatched.peekFirst();
+    return owedWrites
+        - unansweredWrites
+        - (next == null ? 0 : Math.clamp(matched + 1 - next.first, 0, next.writes));
+  }
+
+  /** The mean debt for one of them, or for the last that there were. */
+  double millisEach() {
+    return owedWrites == 0 ? lastMillisEach : debt / (double) owedWrites;
   }
 
   /** The part of a node's time that all callers have lately got, at their present prices. */

@@ -10,19 +10,25 @@ import org.nearwatch.feed.Write;
  *
  * <p>Each token is a writer. Connections without one cannot be: a program opens more of them as
  * soon as it has to wait, and would then be held back for its own sake. So they count as one writer
- * for each length of write.
+ * for each length of write, and the {@link Account#isGreedy greedy} ones among them as another.
  */
 final class WriterCount {
   /** The lengths are under 256 bytes of words, under 4,096, and more. */
   private static final int SHORT_BYTES = 256;
 
   private static final int LONG_BYTES = 4096;
+  private static final int LENGTHS = 3;
 
   /** One program may follow another, and nothing shows that the first will be back. */
   private static final long KEYLESS_MILLIS = 2000;
 
   /** It counts for {@code presentMillis} after it last had something to send. */
-  record Writer(long id, long presentMillis) {}
+  record Writer(long id, long presentMillis) {
+    /** For connections only. */
+    Writer greedy() {
+      return new Writer(id + LENGTHS, presentMillis);
+    }
+  }
 
   private long elsewhere = NodeStatus.NO_WRITER;
   private long last = NodeStatus.NO_WRITER;

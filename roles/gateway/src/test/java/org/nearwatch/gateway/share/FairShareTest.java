@@ -16,7 +16,6 @@ import org.nearwatch.feed.Outcome.Status;
 import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.share.Pipeline.Copy;
 import org.nearwatch.gateway.share.Pipeline.Poster;
-import org.nearwatch.testkit.KnownBug;
 
 class FairShareTest {
   private final List<Outcome> outcomes = new ArrayList<>();
@@ -84,17 +83,11 @@ class FairShareTest {
   }
 
   @Test
-  @KnownBug(
-      value = "without keys, a flood of short posts at first delays others by seconds",
-      failsWith = "[the other's delay after 8 s]")
   void withoutKeysAFloodOfShortPostsIsMetWithinEightSeconds() {
     assertThat(delayBesideAFloodOfShortPosts(8)).as("the other's delay after 8 s").isLessThan(2000);
   }
 
   @Test
-  @KnownBug(
-      value = "without keys, a flood of short posts counts as a bulk load, whose lag others share",
-      failsWith = "[the other's delay once settled]")
   void withoutKeysAFloodOfShortPostsDelaysNobody() {
     assertThat(delayBesideAFloodOfShortPosts(20))
         .as("the other's delay once settled")
@@ -251,6 +244,23 @@ class FairShareTest {
     assertThat(posters).allMatch(each -> each.refused == 0 && each.worstAnswerMillis < 1000);
   }
 
+  /** As in an election. When it ends, the last bills show idle nodes. */
+  @ParameterizedTest
+  @ValueSource(ints = {3000, 3900, 6000})
+  void aFloodThatHasWaitedOutAStallIsNotLetInWhole(int stallMillis) {
+    Poster other = ordinary();
+    Poster flood = pipeline.poster(16_000, 20).greedily(24, 60);
+    pipeline.run(12);
+    other.forget();
+    pipeline.speed = 0;
+    pipeline.world.runFor(stallMillis);
+    pipeline.speed = 1;
+    pipeline.run(40);
+    assertThat(other.worstMillis).isLessThan(stallMillis + 1000);
+    assertThat(other.refused).isZero();
+    assertThat(flood.refused).isPositive();
+  }
+
   @Test
   void catchingUpAfterAFaultRefusesNoPost() {
     pipeline = new Pipeline(8);
@@ -293,21 +303,14 @@ class FairShareTest {
   }
 
   @Test
-  @KnownBug(
-      value = "a load that no bill shows is far behind before it is slowed enough",
-      failsWith = "[the first peak]")
   void aLoadThatNoBillShowsIsUnderFifteenSecondsBehindFromItsStart() {
     Poster posts = unbilledLoad();
     pipeline.run(300);
-    assertThat(posts.worstLagMillis).as("no worse than is known").isLessThan(45_000);
     assertThat(posts.worstLagMillis).as("the first peak").isLessThan(15_000);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @KnownBug(
-      value = "small requests of dear posts settle farther behind through two gateways than one",
-      failsWith = "[the lag once settled]")
   void postsThatAreMatchedByHundredsASecondAreSlowedToThatByTwoGateways(boolean billed) {
     pipeline = new Pipeline(2);
     pipeline.billsShowTheLoad = billed;
@@ -316,8 +319,64 @@ class FairShareTest {
     posts.forget();
     pipeline.run(100);
     assertThat(posts.usedMillis).isGreaterThan(0.75 * 100_000);
-    assertThat(posts.worstLagMillis).as("no worse than is known").isLessThan(30_000);
     assertThat(posts.worstLagMillis).as("the lag once settled").isLessThan(15_000);
+  }
+
+  /** With idle matchers, the load falls on one group of many. */
+  @ParameterizedTest
+  @CsvSource({
+    "8, true, 0, 5, 800",
+    "8, false, 0, 5, 800",
+    "8, true, 9, 5, 800",
+    "4, true, 0, 50, 100",
+    "4, false, 0, 5, 4000",
+    "2, true, 9, 0.05, 80000"
+  })
+  void noLoadIsEverFifteenSecondsBehind(
+      int gateways, boolean billed, int idleMatchers, double millisEach, int aSecond) {
+    pipeline = new Pipeline(gateways);
+    pipeline.billsShowTheLoad = billed;
+    pipeline.idleMatchers = idleMatchers;
+    Poster posts = pipeline.poster(60, millisEach).steadily(aSecond);
+    pipeline.run(60);
+    assertThat(pipeline.best.worstLagMillis).isLessThan(15_000);
+    assertThat(posts.usedMillis).isGreaterThan(0.98 * 60_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8})
+  void norAreWholeBatchesThatSeemToCostNothing(int gateways) {
+    pipeline = new Pipeline(gateways);
+    pipeline.billsShowTheLoad = false;
+    Poster small = pipeline.poster(60, 0.5).steadily(50);
+    Poster batches = pipeline.poster(60, 0.5).greedily(32, 1000);
+    pipeline.run(60);
+    assertThat(pipeline.best.worstLagMillis).isLessThan(15_000);
+    assertThat(batches.refused).isPositive();
+    assertThat(small.refused).isZero();
+  }
+
+  @Test
+  void norIsALoadThatIsMatchedInStepsOfSeconds() {
+    pipeline = new Pipeline(2);
+    pipeline.billsShowTheLoad = false;
+    pipeline.stepMillis = 2000;
+    pipeline.poster(60, 5).steadily(400);
+    pipeline.run(100);
+    assertThat(pipeline.best.worstLagMillis).isLessThan(15_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void aLongStallRefusesNobodyWhoNeedsUnderHalfTheTime(int gateways) {
+    pipeline = new Pipeline(gateways);
+    Poster posts = pipeline.poster(60, 0.02).steadily(20_000);
+    pipeline.run(10);
+    pipeline.speed = 0;
+    pipeline.run(70);
+    pipeline.speed = 1;
+    pipeline.run(60);
+    assertThat(posts.refused).isZero();
   }
 
   /** The copies match 280,000 and 140,000 writes a second. */

@@ -109,6 +109,9 @@ final class Pipeline {
   /** The matcher's speed. At 0 it has no router, and is idle. */
   double speed = 1;
 
+  /** How long the best copy works before it tells its position. */
+  int stepMillis;
+
   int idleMatchers;
   boolean billsShowTheLoad = true;
   boolean gatewaysWerePaused;
@@ -119,19 +122,23 @@ final class Pipeline {
   private List<Report> heard = List.of();
   private long end;
   private long told;
+  private long toldAtMillis;
   private long toldSlowestMillis;
   private int callers;
 
   Pipeline(int gatewayCount) {
     for (int i = 0; i < gatewayCount; i++) {
       FairShare gateway =
-          new FairShare(loop, at -> at <= told, () -> toldSlowestMillis, _ -> gatewaysWerePaused);
+          new FairShare(
+              loop,
+              () -> new FairShare.Headway(end, told, toldSlowestMillis),
+              _ -> gatewaysWerePaused);
       gateways.add(gateway);
       loop.every(50, gateway::review);
       loop.every(250, () -> gateway.read(roster()));
     }
     workOn();
-    loop.every(POSITION_MILLIS, () -> told = best.matched);
+    loop.every(POSITION_MILLIS, this::tell);
     loop.every(LAGS_MILLIS, () -> toldSlowestMillis = copies.getLast().lagMillis());
     loop.every(REPORT_MILLIS, this::report);
   }
@@ -144,6 +151,13 @@ final class Pipeline {
   Copy slowerCopy(double partOfSpeed) {
     copies.add(new Copy(partOfSpeed));
     return copies.getLast();
+  }
+
+  private void tell() {
+    if (loop.nowMillis() - toldAtMillis >= stepMillis) {
+      told = best.matched;
+      toldAtMillis = loop.nowMillis();
+    }
   }
 
   private void workOn() {
