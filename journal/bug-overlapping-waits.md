@@ -12,7 +12,9 @@ up to the 1.3 s that a stopped group may cost. The other results wait as long. F
 
 Both tests were known bugs.
 
-## Open: results that are short
+## Results that are short
+
+These have since been fixed by the last option below: see [a-store-with-a-past.md](a-store-with-a-past.md). This is how the problem stood.
 
 A result that is short at a position is never known as of it. So while one or another is always short, no position has a true `progress`. A watch then gets none. Nor does `/v1/changes`, except that it passes
 over a steady flow of newcomers with `existing`, as its manual says. The gateway is not healthy while `progress` is late. These were worked through on paper, and none was built.

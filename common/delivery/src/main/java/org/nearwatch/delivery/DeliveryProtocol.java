@@ -50,7 +50,8 @@ import org.nearwatch.core.wire.Format;
  *
  * <p>A CUT says that its entries are true at {@code position}, and that the watches among them that
  * had been answered were unchanged through {@code before}. POSITIONS promises that each change up
- * to {@code sent}, of each watch that has been answered, was either sent or announced by a HOLD.
+ * to {@code sent}, of each watch that has been answered, was either sent or announced by a HOLD. A
+ * watch that is held may be answered as of an earlier cut, and held again in the same frame.
  */
 public final class DeliveryProtocol {
   public static final Format SERVICE = new Format("nearwatch-delivery", 7);
@@ -93,6 +94,12 @@ public final class DeliveryProtocol {
 
   /** A flag of WATCH: its answer is to show whether a new reader reads at all. */
   public static final int ON_TRIAL = 32;
+
+  /**
+   * A flag of WATCH: the gateway has not seen the result that its reader holds, and so passes on
+   * whatever is called news. A matcher may ignore it.
+   */
+  public static final int UNSEEN = 64;
 
   /** In a result's count: its posts can leave, so their positions do not say when it changed. */
   public static final int DATED = 0x80;

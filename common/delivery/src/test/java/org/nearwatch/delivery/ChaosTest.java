@@ -62,6 +62,7 @@ class ChaosTest {
   @MethodSource("seeds")
   void theSameHoldsWhilePostsComeAndGo(long seed) {
     market = new MarketFeed();
+    market.recallsAtOnce = seed % 3 > 0;
     market.refills = () -> random.nextInt(4) == 0;
     lastingLag = seed % 4 == 1 ? 900 / Rig.TICK_MILLIS : 0;
     run(seed, seed % 4 == 3 ? 17 : 4);

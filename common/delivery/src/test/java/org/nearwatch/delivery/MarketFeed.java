@@ -8,12 +8,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Tick;
+import org.nearwatch.engine.DatedResult;
 import org.nearwatch.engine.Engine;
+import org.nearwatch.engine.Retrospect;
 import org.nearwatch.engine.SubscriptionView;
 import org.nearwatch.engine.Want;
 import org.nearwatch.testkit.Market;
@@ -23,6 +26,9 @@ import org.nearwatch.testkit.MarketSearch;
 final class MarketFeed extends TestFeed {
   /** Whether a widen or a fill that is wanted is written in this tick. */
   BooleanSupplier refills = () -> true;
+
+  /** Whether the store tells a result's past at once, and not only when it has filled that. */
+  boolean recallsAtOnce;
 
   private final Market market = new Market(0, _ -> 0);
   private final Map<Long, MarketSearch> searches = new HashMap<>();
@@ -131,6 +137,36 @@ final class MarketFeed extends TestFeed {
       batch.endTick(tick.endPosition());
       engine.apply(batch);
     }
+  }
+
+  Hindsight store(Loop loop) {
+    return (question, done) ->
+        loop.schedule(
+            5,
+            () -> {
+              MarketSearch search = searches.get(question.subscription());
+              if (isShort(search.key) && !recallsAtOnce) {
+                store(loop).recall(question, done);
+              } else {
+                done.accept(resolve(question, search));
+              }
+            });
+  }
+
+  /** Now and then the store has forgotten the removes. */
+  private static DatedResult resolve(Retrospect question, MarketSearch search) {
+    return question.resolve(
+        search
+            .hitsDuring(question.from(), question.to())
+            .map(
+                hit ->
+                    new Retrospect.Life(
+                        hit.post().position,
+                        hit.rank(),
+                        hit.post().shard(),
+                        hit.post().removedAt()))
+            .toList(),
+        /* isWhole= */ question.to() % 4 > 0);
   }
 
   boolean isShort(SubscriptionKey key) {

@@ -8,7 +8,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.record.Fill;
 import org.nearwatch.core.record.SubscriptionKey;
-import org.nearwatch.testkit.KnownBug;
 
 /** Results whose posts leave. Beyond what each test asserts, its sink checks every event. */
 class RemovalsTest {
@@ -171,9 +170,6 @@ class RemovalsTest {
 
   /** In each tick one more result loses its match and its spare. */
   @Test
-  @KnownBug(
-      value = "a stream gets no progress for as long as one of its results or another is short",
-      failsWith = "[progress after 3 s]")
   void briefWaitsForFillsThatOverlapDoNotPutProgressOffForEver() {
     List<SubscriptionKey> keys = new ArrayList<>();
     List<Long> held = new ArrayList<>();

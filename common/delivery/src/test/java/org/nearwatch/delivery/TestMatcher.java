@@ -62,7 +62,14 @@ final class TestMatcher {
   /** Starts from a state some ticks old. */
   void boot(int ticksBack) {
     Env env = node.boot();
-    server = new DeliveryServer(env, new TestBodies(env.loop()), maxRequests);
+    server =
+        new DeliveryServer(
+            env,
+            new TestBodies(env.loop()),
+            feed instanceof MarketFeed market
+                ? market.store(env.loop())
+                : Hindsight.none(env.loop()),
+            maxRequests);
     engines.clear();
     tick = Math.max(0, feed.ticks.size() - 1 - ticksBack);
     reconcile();

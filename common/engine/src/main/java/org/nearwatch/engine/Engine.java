@@ -243,7 +243,7 @@ public final class Engine {
     }
     judge.changes.note(page(record), Arena.at(record));
     if (judge.trail != null) {
-      judge.trail.departs(page(record), Arena.at(record), judge.reaches.tickEnd);
+      judge.trail.departs(store, page(record), Arena.at(record), judge.reaches.tickEnd);
     }
     int[] terms = Subscriptions.allTerms(page(record), Arena.at(record));
     judge.reaches.forget(key.position());
@@ -323,6 +323,12 @@ public final class Engine {
     return record != Blocks.NONE && Wants.isWanting(page(record), Arena.at(record))
         ? Want.of(store, page(record), Arena.at(record))
         : null;
+  }
+
+  /** The record of a subscription with spares that is here, as in a {@link Want}. */
+  public byte[] subscribeOf(long subscription) {
+    int record = store.subscriptions.find(subscription);
+    return store.subscribeOf(page(record), Arena.at(record));
   }
 
   /** Makes {@link #drainWants} give every want again. It reads all subscriptions. */

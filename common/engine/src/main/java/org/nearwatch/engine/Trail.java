@@ -29,6 +29,10 @@ public record Trail(long[] entries, List<SubscriptionKey> departed, List<Past> p
     long subscription();
 
     long until();
+
+    default int bytes() {
+      return BYTES;
+    }
   }
 
   /** A match was in the result. */
@@ -41,9 +45,18 @@ public record Trail(long[] entries, List<SubscriptionKey> departed, List<Past> p
   public record Standing(long subscription, long until, long lostAt, boolean isShort)
       implements Past {}
 
-  /** One that has unsubscribed had an owner, or took existing posts. */
-  public record Departure(long subscription, long until, byte[] owner, boolean takesExisting)
-      implements Past {}
+  /**
+   * One that has unsubscribed had an owner, or had spares.
+   *
+   * @param subscribe as in a {@link Want} if it had spares, and otherwise empty
+   */
+  public record Departure(long subscription, long until, byte[] owner, byte[] subscribe)
+      implements Past {
+    @Override
+    public int bytes() {
+      return BYTES + owner.length + subscribe.length;
+    }
+  }
 
   /** Names a subscription as its position does. Its low half is the {@link #hash}. */
   public static long tag(long subscription) {
@@ -122,15 +135,18 @@ public record Trail(long[] entries, List<SubscriptionKey> departed, List<Past> p
       return !givenUp;
     }
 
-    void departs(byte[] page, int at, long tickEnd) {
+    void departs(Store store, byte[] page, int at, long tickEnd) {
       departed.add(Subscriptions.key(page, at));
       changed(page, at, 0);
       byte[] owner = Subscriptions.owner(page, at);
-      boolean existing = Subscriptions.has(page, at, Subscriptions.EXISTING);
-      if ((owner.length > 0 || existing) && takeRoom(Past.BYTES)) {
-        pasts.add(new Departure(Subscriptions.position(page, at), tickEnd, owner, existing));
-      }
       boolean spared = Subscriptions.has(page, at, Subscriptions.SPARED);
+      if (owner.length > 0 || spared) {
+        byte[] subscribe = spared ? store.subscribeOf(page, at) : new byte[0];
+        var departure = new Departure(Subscriptions.position(page, at), tickEnd, owner, subscribe);
+        if (takeRoom(departure.bytes())) {
+          pasts.add(departure);
+        }
+      }
       for (int nearer = Subscriptions.shown(page, at) - 1; nearer >= 0; nearer--) {
         if (spared) {
           leaves(page, at, nearer, Spares.stamp(page, at, nearer), tickEnd);

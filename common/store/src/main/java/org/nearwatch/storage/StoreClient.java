@@ -1,6 +1,8 @@
 package org.nearwatch.storage;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -114,6 +116,28 @@ public final class StoreClient {
         leastPosition,
         answers -> answers.getFirst().orElseThrow(),
         reply);
+  }
+
+  /**
+   * The answers of all shards to at most {@link StoreProtocol#MAX_ITEMS} questions. One gets none
+   * if it is costly, or if a shard does not remember that far back.
+   */
+  public void past(List<PastQuestion> questions, Reply<List<Optional<PastAnswer>>> reply) {
+    List<Optional<PastAnswer>> all =
+        new ArrayList<>(Collections.nCopies(questions.size(), Optional.of(PastAnswer.EMPTY)));
+    long least = questions.stream().mapToLong(PastQuestion::to).max().orElse(0);
+    Parts<List<Optional<PastAnswer>>> parts = new Parts<>(() -> all, least, reply);
+    for (int shard = 0; shard < asker.shards(); shard++) {
+      parts.ask(
+          shard,
+          new PastQuery(shard, questions),
+          answers -> {
+            for (int i = 0; i < all.size(); i++) {
+              Optional<PastAnswer> part = answers.get(i);
+              all.set(i, all.get(i).flatMap(others -> part.map(others::and)));
+            }
+          });
+    }
   }
 
   private <T> void search(
@@ -246,7 +270,7 @@ public final class StoreClient {
   /** Answers with a position once every shard has a copy that has reached it. */
   public void reach(long position, Reply<Long> reply) {
     Parts<Long> parts = new Parts<>(() -> position, position, reply);
-    WireWriter ask = new WireWriter().u8(Call.BODIES.ordinal()).longs(new long[0], 0);
+    WireWriter ask = StoreProtocol.askForNothing();
     for (int shard = 0; shard < asker.shards(); shard++) {
       parts.ask(shard, ask, in -> in.list(Stored::read), _ -> {});
     }

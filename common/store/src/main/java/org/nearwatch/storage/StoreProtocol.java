@@ -64,7 +64,16 @@ public final class StoreProtocol {
     /** An {@code Extent} and a {@link Pins.Cursor}; {@link Pins}. */
     PINS,
     /** Since version 2: a {@link BodyOrder}, which describes its answer. */
-    SOME_BODIES
+    SOME_BODIES,
+    /**
+     * Since version 2: a list of {@link PastQuestion}; for each, whether it was answered, and if so
+     * a {@link PastAnswer}. They go at the pace {@code PROMPT}.
+     */
+    PAST
+  }
+
+  static WireWriter askForNothing() {
+    return new WireWriter().u8(Call.BODIES.ordinal()).longs(new long[0], 0);
   }
 
   private StoreProtocol() {}

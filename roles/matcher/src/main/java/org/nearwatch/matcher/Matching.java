@@ -39,6 +39,7 @@ import org.nearwatch.matcher.mending.BodyMender;
 import org.nearwatch.matcher.refill.Borrower;
 import org.nearwatch.matcher.refill.LongPosts;
 import org.nearwatch.matcher.refill.RefillWiring;
+import org.nearwatch.matcher.refill.StorePast;
 import org.nearwatch.matcher.room.RoomMeter;
 import org.nearwatch.matcher.room.Unloader;
 import org.nearwatch.matcher.storeless.LastCopies;
@@ -141,7 +142,9 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     refills = new RefillWiring(env, logs, store, routes, bodies, this::mayStock);
     room.countWants(refills::bytes);
     lastCopies = new LastCopies(env, logs, self, storage, copies, changed);
-    delivery = new DeliveryServer(env, borrower, room.heap().requests());
+    delivery =
+        new DeliveryServer(
+            env, borrower, new StorePast(loop, store, refills::hasBacklog), room.heap().requests());
     room.countRequests(delivery::requests);
     changes =
         new ChangeServer(

@@ -141,7 +141,7 @@ final class FeedFollowers {
       case Records.REMOVE ->
           changes.change(
               Sharding.ofPost(Records.id(data, at, length), Removal.post(data, at), count),
-              contents -> contents.removePost(Removal.post(data, at)));
+              contents -> contents.removePost(Removal.post(data, at), position));
       case Records.UNSUBSCRIBE ->
           changes.change(
               Sharding.ofSubscribe(Records.target(data, at), count),

@@ -3,8 +3,11 @@ package org.nearwatch.store;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.storage.PastAnswer;
+import org.nearwatch.storage.PastQuestion;
 import org.nearwatch.storage.Question;
 import org.nearwatch.storage.StoreProtocol.Pace;
 import org.nearwatch.storage.StoredMatch;
@@ -20,15 +23,24 @@ final class Questions {
   final Pace pace;
   final UnsweptMatches unswept = new UnsweptMatches();
 
-  private final ArrayDeque<Question> left;
+  final boolean areOfThePast;
+
+  private final ArrayDeque<Function<View, Inquiry>> left = new ArrayDeque<>();
   private final WireWriter answers = new WireWriter();
   private @Nullable Contents searched;
   private @Nullable Inquiry inquiry;
   private long beganAt = Long.MAX_VALUE;
 
   Questions(List<Question> questions, Pace pace) {
-    left = new ArrayDeque<>(questions);
+    questions.forEach(each -> left.add(view -> new Inquiry(each, view)));
     this.pace = pace;
+    areOfThePast = false;
+  }
+
+  Questions(List<PastQuestion> questions) {
+    questions.forEach(each -> left.add(view -> new Inquiry(each, view)));
+    pace = Pace.PROMPT;
+    areOfThePast = true;
   }
 
   boolean areAnswered() {
@@ -55,16 +67,27 @@ final class Questions {
   /** On any thread: a step for each question, up to one that needs more and may have it. */
   void takeTurn(View view) throws IOException {
     while (!left.isEmpty()) {
-      inquiry = inquiry == null ? new Inquiry(left.getFirst(), view) : inquiry;
+      inquiry = inquiry == null ? left.getFirst().apply(view) : inquiry;
       boolean done = inquiry.advance(view, STEP_EFFORT);
       if (!done && pace == Pace.AT_ANY_COST) {
         return;
       }
       List<StoredMatch> matches = done ? inquiry.matches() : List.of();
-      answers.bool(done).list(matches, StoredMatch::write);
+      if (areOfThePast) {
+        writePast(done ? inquiry.past() : null);
+      } else {
+        answers.bool(done).list(matches, StoredMatch::write);
+      }
       matches.forEach(unswept::add);
       left.removeFirst();
       inquiry = null;
+    }
+  }
+
+  private void writePast(@Nullable PastAnswer past) {
+    answers.bool(past != null);
+    if (past != null) {
+      past.write(answers);
     }
   }
 

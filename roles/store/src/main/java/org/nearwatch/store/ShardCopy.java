@@ -509,6 +509,7 @@ final class ShardCopy {
     open = new Open(contents, new Upkeep(shop, shelf, from, contents, leastSaved));
     phase = CopyPhase.OPEN;
     position = from.position();
+    contents.keepPastFrom(position, shop.sizes.pastBytes());
     leastPosition = 0;
     checksum = from.checksum();
     trail = from.trail();
@@ -596,6 +597,7 @@ final class ShardCopy {
     }
     if (tick.startPosition() > position) {
       shop.folders.leapt(tick.startPosition() + 1);
+      apply(contents -> contents.keepPastFrom(tick.startPosition(), shop.sizes.pastBytes()));
       trail =
           trail.with(
               new LeapTrail.Skip(checksum, new Losses.Gap(position, tick.startPosition() + 1)));

@@ -27,6 +27,7 @@ import org.nearwatch.feed.Runs;
 import org.nearwatch.storage.BodyOrder;
 import org.nearwatch.storage.Listing;
 import org.nearwatch.storage.Lookup;
+import org.nearwatch.storage.PastQuestion;
 import org.nearwatch.storage.Pins;
 import org.nearwatch.storage.Question;
 import org.nearwatch.storage.StoreProtocol;
@@ -158,6 +159,9 @@ final class StoreServer implements LinkHandler {
     if (copy == null
         || !copy.has(questions::searches)
         || !copy.read(contents -> questions.unswept.review(contents, overdueMillis.getAsLong()))) {
+      refuse(ask);
+    } else if (questions.unswept.areAny() && questions.areOfThePast) {
+      // No sweep can take a post out of the past.
       refuse(ask);
     } else if (questions.unswept.areAny()) {
       awaitingSweep.put(ask, questions);
@@ -326,6 +330,7 @@ final class StoreServer implements LinkHandler {
     return switch (in.oneOf(Call.values())) {
       case LOOK_UP -> lookUp(Lookup.read(in));
       case NEAREST -> nearest(in.list(Question::read), in.oneOf(Pace.values()));
+      case PAST -> past(in.list(PastQuestion::read));
       case BODIES -> allBodies(in.longs());
       case SOME_BODIES -> someBodies(BodyOrder.read(in));
       case LIST -> list(in);
@@ -341,6 +346,11 @@ final class StoreServer implements LinkHandler {
   private static Task nearest(List<Question> questions, Pace pace) {
     requireFew(questions.size());
     return new Nearest(new Questions(questions, pace));
+  }
+
+  private static Task past(List<PastQuestion> questions) {
+    requireFew(questions.size());
+    return new Nearest(new Questions(questions));
   }
 
   private static Task pins(Extent extent, Pins.Cursor after) {

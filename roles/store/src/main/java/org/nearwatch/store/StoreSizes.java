@@ -17,6 +17,11 @@ public record StoreSizes(long tailBytes, long largestSegmentBytes, long keepRemo
   /** A copy stops reading the feed while so many tails wait for the disk. */
   static final int WAITING_TAILS = 3;
 
+  /** For the dates of one copy's latest removes. */
+  long pastBytes() {
+    return tailBytes;
+  }
+
   /** For a node that may come to hold every shard. */
   public static StoreSizes of(long heapBytes, int shards) {
     return new StoreSizes(

@@ -90,7 +90,7 @@ public final class ContentsBench {
       int slot = removing ? random.nextInt(live.length) : i;
       long began = cpuNanos();
       if (removing) {
-        contents.removePost(live[slot]);
+        contents.removePost(live[slot], position);
       }
       contents.add(position, record);
       live[slot] = position;

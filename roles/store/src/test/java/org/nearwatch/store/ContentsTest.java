@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -21,6 +24,8 @@ import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Renewal;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.storage.PastAnswer;
+import org.nearwatch.storage.PastQuestion;
 import org.nearwatch.storage.Pins;
 import org.nearwatch.storage.Question;
 import org.nearwatch.storage.Stored;
@@ -28,8 +33,10 @@ import org.nearwatch.storage.StoredMatch;
 import org.nearwatch.store.index.Contents;
 import org.nearwatch.store.index.DamageException;
 import org.nearwatch.store.index.Image;
+import org.nearwatch.store.index.Inquiry;
 import org.nearwatch.store.index.Rewrite;
 import org.nearwatch.store.index.SegmentFile;
+import org.nearwatch.store.index.View;
 import org.nearwatch.testkit.SimDisk;
 
 class ContentsTest {
@@ -37,6 +44,7 @@ class ContentsTest {
   private SplittableRandom random = new SplittableRandom(1);
   private Truth truth = new Truth(random);
   private Contents contents = Contents.empty(0);
+  private final Map<Long, Long> removedAt = new HashMap<>();
   private long position;
   private int files;
   private long pauses;
@@ -92,10 +100,70 @@ class ContentsTest {
     contents = Contents.open(0, image, disk);
     check();
     for (long post : truth.live.keySet()) {
-      contents.removePost(post);
+      contents.removePost(post, position);
     }
     assertThat(contents.digest()).as("no renewal outlives its post").isZero();
     assertThat(contents.subscribes()).isZero();
+  }
+
+  @Test
+  void thePastEqualsBruteForceThroughCheckpointsAndMergesUntilItIsForgotten() throws IOException {
+    contents.keepPastFrom(0, 1 << 20);
+    int removed = 0;
+    for (int round = 0; round < 20; round++) {
+      churn(100);
+      long from = position;
+      List<Truth.Asked> questions = Stream.generate(truth::question).limit(30).toList();
+      var before = questions.stream().map(each -> truth.nearest(each, 1)).toList();
+      churn(100);
+      long to = position;
+      var then = questions.stream().map(each -> truth.nearest(each, 1)).toList();
+      churn(100);
+      contents.age();
+      checkpoint();
+      Rewrite merge = contents.dueMerge(1 << 20, _ -> true);
+      if (merge != null) {
+        contents.replace(written(merge));
+      }
+      churn(50);
+      for (int i = 0; i < questions.size(); i++) {
+        PastAnswer past = past(questions.get(i), from, to);
+        assertThat(past.live()).isEqualTo(then.get(i));
+        assertThat(past.isWhole()).isTrue();
+        assertThat(past.removed()).allMatch(each -> each.at() > from && each.at() <= to);
+        for (StoredMatch match : before.get(i)) {
+          if (!past.live().contains(match)
+              && past.live().stream().anyMatch(each -> match.compareTo(each) < 0)) {
+            assertThat(past.removed())
+                .contains(new PastAnswer.Removed(match, removedAt.get(match.position())));
+            removed++;
+          }
+        }
+      }
+      contents.age();
+      assertThat(past(questions.getFirst(), from, to)).isNull();
+    }
+    assertThat(removed).isGreaterThan(50);
+  }
+
+  @Test
+  void aPastThatOutgrowsItsHeapIsForgottenOldestFirst() throws IOException {
+    contents.keepPastFrom(0, 4096);
+    churn(1000);
+    long to = position;
+    churn(30);
+
+    assertThat(past(truth.question(), 1, 500)).isNull();
+    assertThat(past(truth.question(), 1, to).isWhole()).isFalse();
+    assertThat(past(truth.question(), to - 30, to).isWhole()).isTrue();
+  }
+
+  private PastAnswer past(Truth.Asked question, long from, long to) throws IOException {
+    try (View view = contents.view()) {
+      var inquiry = new Inquiry(new PastQuestion(question.question(), from, to), view);
+      assertThat(inquiry.advance(view, Long.MAX_VALUE)).isTrue();
+      return inquiry.past();
+    }
   }
 
   @Test
@@ -105,7 +173,7 @@ class ContentsTest {
     byte[] record = truth.live.get(gone).record();
     checkpoint();
     for (long each : truth.live.keySet()) {
-      contents.removePost(each);
+      contents.removePost(each, ++position);
     }
     contents.age();
     contents = Contents.open(0, checkpoint(), disk);
@@ -126,7 +194,7 @@ class ContentsTest {
     checkpoint();
     assertThat(contents.dueMerge(1 << 20, _ -> true)).isNull();
     long gone = truth.anyLive();
-    contents.removePost(gone);
+    contents.removePost(gone, ++position);
     contents.age();
     contents.age();
     assertThat(contents.dueMerge(1 << 20, _ -> false)).isNull();
@@ -211,7 +279,7 @@ class ContentsTest {
     }
     contents.unsubscribe(new SubscriptionKey(4, -3, 3, 0, 0));
     contents.unsubscribe(new SubscriptionKey(7, 0, 0, 0, 0));
-    contents.removePost(10);
+    contents.removePost(10, ++position);
     annas.remove(4L);
 
     List<Long> listed = new ArrayList<>();
@@ -280,7 +348,8 @@ class ContentsTest {
       if (random.nextInt(3) == 0 && !truth.live.isEmpty()) {
         long gone = truth.anyLive();
         truth.live.remove(gone);
-        contents.removePost(gone);
+        contents.removePost(gone, position);
+        removedAt.put(gone, position);
       } else if (renews && random.nextInt(3) == 0 && !truth.live.isEmpty()) {
         long post = truth.anyLive();
         Truth.Draft renewed = truth.live.get(post).until(truth.draft().expiry());

@@ -139,7 +139,7 @@ class CostlyQuestionsTest {
           new Steps(contents, question("bike\nbroken", new byte[0], Question.MAX_COUNT));
       while (!inquiry.advance(20_000)) {
         Long gone = random.nextLong(1, position);
-        contents.removePost(gone);
+        contents.removePost(gone, position);
         live.remove(gone);
         lasting.remove(gone);
         add(post("bike broken", List.of()));

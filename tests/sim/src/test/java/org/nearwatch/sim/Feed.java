@@ -11,7 +11,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.nearwatch.core.cluster.NodeSpec;
@@ -198,14 +197,6 @@ final class Feed {
             postsByPosition.get(post.position()).isLiveAt(position),
             () -> "the fill at " + position + " names " + post + ", which has left");
       }
-    }
-    for (Fill.Entry entry : fill.entries()) {
-      List<Listing> named =
-          Arrays.stream(entry.posts())
-              .mapToObj(index -> postsByPosition.get(fill.posts().get(index).position()))
-              .filter(Objects::nonNull)
-              .toList();
-      subscriptions.get(entry.subscription()).filled(position, named, entry.posts().length == 0);
     }
   }
 

@@ -41,7 +41,6 @@ final class Notifier {
   /** All that any connection has been sent since it began, or last went back in time. */
   private final Set<Match> told = new HashSet<>();
 
-  private final Set<Long> toldOf = new HashSet<>();
   private long toldAfter = GatewayNode.NEWEST;
   private Connection connection;
   private boolean fickle = true;
@@ -49,9 +48,13 @@ final class Notifier {
 
   /** It must be made before the first subscription. */
   Notifier(Simulation simulation, Dice dice, Part part) {
-    cluster = simulation.cluster;
-    feed = simulation.feed;
-    trace = simulation.trace;
+    this(simulation.cluster, simulation.feed, simulation.trace, dice, part);
+  }
+
+  Notifier(Cluster cluster, Feed feed, Trace trace, Dice dice, Part part) {
+    this.cluster = cluster;
+    this.feed = feed;
+    this.trace = trace;
     this.dice = dice;
     this.part = part;
     feed.onWrite(
@@ -87,7 +90,6 @@ final class Notifier {
         stored = dice.below((int) feed.end() + 1);
         toldAfter = stored;
         told.clear();
-        toldOf.clear();
       }
       awayMillis = dice.anyScale(3000);
     }
@@ -171,7 +173,7 @@ final class Notifier {
         checkCause(subscription, post, change.causes().get(i), first);
         told.add(new Match(key.position(), post.position()));
       }
-      toldOf.add(key.position());
+
       requireSent(RESULTS_ARE_EXACT, subscription);
     }
 
@@ -198,9 +200,8 @@ final class Notifier {
       after = after == GatewayNode.NEWEST ? at : after;
       toldAfter = toldAfter == GatewayNode.NEWEST && !closed ? at : toldAfter;
       for (Subscription each : own) {
-        // A newcomer that still waits for its first matches may be passed over.
-        boolean waits = !toldOf.contains(each.key.position()) && each.mayAwaitExistingAt(at);
-        if (each.key.position() <= at && at < each.lostAt() && !each.hasEndedBy(at) && !waits) {
+
+        if (each.key.position() <= at && at < each.lostAt() && !each.hasEndedBy(at)) {
           requireSent(PROGRESS_IS_TRUE, each);
         }
       }

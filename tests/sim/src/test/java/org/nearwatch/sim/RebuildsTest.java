@@ -30,6 +30,7 @@ import org.nearwatch.delivery.client.WatchStream;
 import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.GatewayNode;
 import org.nearwatch.log.ModelConsensus;
+import org.nearwatch.store.StoreSizes;
 import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimDisk;
 
@@ -128,16 +129,31 @@ class RebuildsTest {
   }
 
   @Test
-  @KnownBug(
-      value = "a rebuild loses the dates of matches, so a first delta repeats them all",
-      failsWith = "[matches sent again] expected: 0 but was: 1")
   void aFirstDeltaAfterARebuildLeavesOutAMatchThatNeverLeft() {
+    resumeAfterARebuild(() -> {});
+  }
+
+  @Test
+  @KnownBug(
+      value = "a first delta repeats matches if both a rebuild and the store have lost their dates",
+      failsWith = "[matches sent again] expected: 0 but was: 1")
+  void soItDoesIfTheStoreHasForgottenThatTime() {
+    resumeAfterARebuild(
+        () -> {
+          cluster.restartStores(new StoreSizes(16 << 10, 1 << 20, 0));
+          bazaar.heal();
+          bazaar.write(withdrawal(5));
+        });
+  }
+
+  private void resumeAfterARebuild(Runnable meanwhile) {
     begin();
     var before =
         new CheckedStream(
             bazaar.feed, new Trace(bazaar.world), List.of(nearest), /* delta= */ true, 0);
     catchUp(before);
     assertThat(before.matchesSent()).isOne();
+    meanwhile.run();
 
     wipe(matchers());
     awaitRebuild();

@@ -33,9 +33,7 @@ final class Subscription {
 
   private final List<Long> rebuilds = new ArrayList<>();
   private int scanned;
-  private long firstFillAt = Long.MAX_VALUE;
-  private List<Listing> firstFill = List.of();
-  private boolean firstFillFoundNone;
+
   private long endedAt = Long.MAX_VALUE;
   private long lostAt = Long.MAX_VALUE;
   private long doubtedAt = Long.MAX_VALUE;
@@ -62,22 +60,6 @@ final class Subscription {
   /** Whether matches can leave its result, and older posts enter it. */
   boolean hasSpares() {
     return facts.spares() > 0;
-  }
-
-  void filled(long position, List<Listing> named, boolean foundNone) {
-    if (position < firstFillAt) {
-      firstFillAt = position;
-      firstFill = named;
-      firstFillFoundNone = foundNone;
-    }
-  }
-
-  /** Whether it asked for existing posts, and none that the store first gave it is there. */
-  boolean mayAwaitExistingAt(long position) {
-    return facts.existing()
-        && (position < firstFillAt
-            || (!firstFillFoundNone
-                && firstFill.stream().noneMatch(post -> post.isLiveAt(position))));
   }
 
   void rebuilt(long position) {

@@ -43,6 +43,11 @@ public final class Market {
       return position <= at && at < removedAt;
     }
 
+    /** The position of its remove, or the greatest long. */
+    public long removedAt() {
+      return removedAt;
+    }
+
     /** Spread over all that a fill can name. */
     public int shard() {
       return (int) (position % Fill.MAX_SHARDS);

@@ -129,6 +129,11 @@ public final class MarketSearch {
     return hits.stream().filter(hit -> hit.post.isLiveAt(position));
   }
 
+  /** Those that were live at any time from one position through another. */
+  public Stream<Hit> hitsDuring(long from, long to) {
+    return hits.stream().filter(hit -> hit.post.position <= to && hit.post.removedAt > from);
+  }
+
   /** The positions of the posts of its result. */
   public List<Long> resultAt(long position) {
     return hitsAt(position).limit(wish.k).map(hit -> hit.post.position).toList();

@@ -10,7 +10,6 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.changes.protocol.Page;
 import org.nearwatch.changes.protocol.Part;
-import org.nearwatch.changes.protocol.Waits;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Losses;
@@ -22,10 +21,9 @@ import org.nearwatch.core.plan.Plan;
  * have one position, and once every group has answered, a progress there is true.
  *
  * <p>A group that cannot answer holds back only the progress. When nothing is left to ask, the next
- * round starts without waiting. So it is with a result that is short at the aim: a later round has
- * it whole, with all that entered meanwhile. But newcomers that take existing posts are short at
- * first, and some may be at every aim. So progress waits only for those that had come by an earlier
- * aim, and passes over the rest, which have no match yet. Confined to its loop.
+ * round starts without waiting. So it is with a result that is short at the aim, if the store
+ * cannot tell what it was there: a later round has it whole, with all that entered meanwhile.
+ * Confined to its loop.
  */
 public final class ChangeStream {
   /** A group that nobody offers is mostly being split, and worth this wait to finish a round. */
@@ -80,9 +78,6 @@ public final class ChangeStream {
 
   /** The last progress, or where the stream began. */
   private long settled;
-
-  /** Progress passes over the newcomers that have subscribed after this aim. */
-  private long passesAfter = NEVER;
 
   private long aim = -1;
   private boolean reached;
@@ -226,16 +221,7 @@ public final class ChangeStream {
   }
 
   private boolean awaitsFills() {
-    long oldest = oldestNewcomer();
-    return oldest != NEVER && oldest <= passesAfter;
-  }
-
-  /** As in {@link Waits}, over all groups. */
-  private long oldestNewcomer() {
-    return laps.values().stream()
-        .mapToLong(lap -> lap.waits().oldestNewcomer())
-        .min()
-        .orElse(NEVER);
+    return laps.values().stream().anyMatch(lap -> lap.waits().areAny());
   }
 
   /** Whether the writes since the aim have stopped, so that a progress is owed for the rest. */
@@ -256,9 +242,7 @@ public final class ChangeStream {
     long mark = matchers.commonMark(laps.keySet());
     cutShortAtMillis = NEVER;
     if (mark > aim && mark >= floor) {
-      // A feed in which no round meets a wait keeps the promise with no exception.
-      long waited = oldestNewcomer() == NEVER ? NEVER : aim;
-      passesAfter = reached ? waited : Math.min(passesAfter, waited);
+
       long least = laps.values().stream().mapToLong(Lap::owedAfter).min().orElseThrow();
       known = Math.max(known, Math.min(least, client.planCompleteThrough()));
       // Those furthest behind go first, so that each has its turn however few rounds end.

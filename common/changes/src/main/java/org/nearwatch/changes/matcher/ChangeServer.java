@@ -16,11 +16,14 @@ import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.LinkHandler;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Step;
+import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.delivery.Bodies;
+import org.nearwatch.delivery.Hindsight;
 import org.nearwatch.delivery.server.DeliveryServer;
+import org.nearwatch.engine.DatedResult;
 
 /** Answers gateways' questions about changes, a page at a time. Confined to the matcher's loop. */
 public final class ChangeServer {
@@ -56,6 +59,8 @@ public final class ChangeServer {
   private final Loop loop;
   private final Bodies bodies;
   private final Archive archive;
+  private final Hindsight hindsight;
+  private final FormatLevel level;
   private final Histories histories;
   private final RecordCache cache;
   private final List<Gateway> gateways = new ArrayList<>();
@@ -93,6 +98,8 @@ public final class ChangeServer {
     loop = env.loop();
     this.bodies = bodies;
     this.archive = archive;
+    hindsight = delivery.hindsight();
+    level = env.level();
     histories = new Histories(loop, historyBytes, spareBytes);
     delivery.observe(histories);
     cache = new RecordCache(historyBytes);
@@ -154,7 +161,7 @@ public final class ChangeServer {
       if (gateway.waiting.isEmpty() || !gateway.link.isWritable() || fetches >= MAX_FETCHES) {
         idle++;
       } else {
-        answer(gateway.link, gateway.waiting.removeFirst());
+        gateway.waiting.removeFirst().run();
         answered++;
         idle = 0;
       }
@@ -165,14 +172,52 @@ public final class ChangeServer {
     cpuNanos += loop.cpuNanos() - before;
   }
 
-  private void answer(Link link, Asked asked) {
-    PageQuestion question = asked.question();
+  private void answer(Gateway gateway, Asked asked) {
+    Link link = gateway.link;
     queueNanos += loop.nowNanos() - asked.atNanos();
-    PageSearch.Found found = histories.search(question, matchesAPage);
+    PageSearch.Found found = histories.search(asked.question(), matchesAPage, recalling());
     if (found == null) {
       refuse(link, asked);
-      return;
+    } else if (found.hidden().isEmpty()) {
+      draft(link, asked, found);
+    } else {
+      recall(
+          found,
+          whole -> {
+            gateway.waiting.addFirst(() -> draft(link, asked, whole));
+            wake();
+          });
     }
+  }
+
+  private PageSearch.Recalling recalling() {
+    if (!hindsight.isPrompt() || hindsight.hasBacklog()) {
+      return PageSearch.Recalling.NONE;
+    }
+    // A progress of 0.4.0 may have passed over a short result, which its reader then lacks.
+    return level.current() == FormatLevel.FIRST
+        ? PageSearch.Recalling.SHORT
+        : PageSearch.Recalling.SHORT_AND_TOLD;
+  }
+
+  private void recall(PageSearch.Found found, Consumer<PageSearch.Found> done) {
+    @Nullable DatedResult[] recalled = new DatedResult[found.hidden().size()];
+    int[] open = {recalled.length};
+    for (int i = 0; i < recalled.length; i++) {
+      int index = i;
+      hindsight.recall(
+          found.hidden().get(i).retrospect(),
+          result -> {
+            recalled[index] = result;
+            if (--open[0] == 0) {
+              done.accept(found.with(recalled));
+            }
+          });
+    }
+  }
+
+  private void draft(Link link, Asked asked, PageSearch.Found found) {
+    PageQuestion question = asked.question();
     LongFunction<byte @Nullable []> memory = post -> inMemory(question.group(), post);
     PageDraft draft = new PageDraft(question, found, memory, Integer.MAX_VALUE);
     if (draft.missing().length == 0) {
@@ -257,7 +302,7 @@ public final class ChangeServer {
 
   private final class Gateway implements LinkHandler {
     final Link link;
-    final ArrayDeque<Asked> waiting = new ArrayDeque<>();
+    final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
     List<Long> aims = List.of();
 
     Gateway(Link link) {
@@ -282,7 +327,8 @@ public final class ChangeServer {
       if (waiting.size() >= MAX_WAITING) {
         throw new MalformedException("a gateway has asked over " + MAX_WAITING + " questions");
       }
-      waiting.add(new Asked(id, PageQuestion.read(in), loop.nowNanos()));
+      var asked = new Asked(id, PageQuestion.read(in), loop.nowNanos());
+      waiting.add(() -> answer(this, asked));
       wake();
     }
 

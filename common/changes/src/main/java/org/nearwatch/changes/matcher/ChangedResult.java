@@ -36,8 +36,8 @@ record ChangedResult(
    * Of one whose posts come and go. A wait hides whether a post entered when it was posted, and an
    * alert must not be lost, so then it did unless the reader has had a whole result since.
    *
-   * <p>Progress may have passed over a newcomer that takes existing posts. So if none of its
-   * matches is as old as the reader's position, the reader may have had no result of it at all.
+   * <p>A progress of 0.4.0 may have passed over a newcomer that takes existing posts. So if none of
+   * its matches is as old as the reader's position, the reader may have had no result of it at all.
    */
   static ChangedResult ofMatches(
       SubscriptionKey key,

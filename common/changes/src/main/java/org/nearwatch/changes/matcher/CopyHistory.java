@@ -82,7 +82,7 @@ final class CopyHistory {
   static long bytesOf(Trail trail) {
     return (long) Long.BYTES * trail.entries().length
         + (long) KEY_BYTES * trail.departed().size()
-        + (long) (Trail.Past.BYTES + Long.BYTES) * trail.pasts().size();
+        + trail.pasts().stream().mapToLong(past -> past.bytes() + Long.BYTES).sum();
   }
 
   /** What is left of a forgotten step: enough to undo it for this aim, and for all earlier ones. */

@@ -156,10 +156,11 @@ final class Histories implements CopyObserver {
   }
 
   /** Null if the group is not here, or its results as of that position are not known. */
-  PageSearch.@Nullable Found search(PageQuestion question, int matches) {
+  PageSearch.@Nullable Found search(
+      PageQuestion question, int matches, PageSearch.Recalling recalling) {
     Copy copy = copies.get(question.group());
     return copy == null || !copy.history.knows(question.at())
         ? null
-        : PageSearch.run(copy.engine, copy.history, question, matches);
+        : PageSearch.run(copy.engine, copy.history, question, matches, recalling);
   }
 }

@@ -11,21 +11,25 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.changes.protocol.PageQuestion;
 import org.nearwatch.changes.protocol.Part;
 import org.nearwatch.changes.protocol.Waits;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.engine.DatedResult;
 import org.nearwatch.engine.Engine;
+import org.nearwatch.engine.Retrospect;
 import org.nearwatch.engine.SubscriptionView;
 import org.nearwatch.engine.Trail;
 
 /**
  * Finds the results for one page, as they were at the question's position. It looks at those that
  * the history names, or at all if the history is too short, and undoes what came later. One that
- * was short then is left out, and counted among the page's {@link Waits}.
+ * was short then is left to the store, or else counted among the page's {@link Waits}.
  */
 final class PageSearch {
   /** The subscriptions that a page looks at, on average: a tenth of a millisecond. */
@@ -39,10 +43,43 @@ final class PageSearch {
 
   private static final byte[] NO_OWNER = {};
 
-  /** All the changes whose hashes are below {@code nextHash}, by hash. */
-  record Found(List<ChangedResult> changes, long nextHash, Waits waits) {}
+  /** All the changes whose hashes are below {@code nextHash}, by hash, but for the hidden. */
+  record Found(List<ChangedResult> changes, long nextHash, Waits waits, List<HiddenResult> hidden) {
+    Found(List<ChangedResult> changes, long nextHash, Waits waits) {
+      this(changes, nextHash, waits, List.of());
+    }
 
+    /** With what the store has said of each that is hidden. */
+    Found with(@Nullable DatedResult[] recalled) {
+      List<ChangedResult> all = new ArrayList<>(changes);
+      Waits left = waits;
+      for (int i = 0; i < recalled.length; i++) {
+        HiddenResult each = hidden.get(i);
+        DatedResult result = recalled[i];
+        each.change(result == null ? each.retrospect().own() : result).ifPresent(all::add);
+        left = result == null ? left.and(each.waits()) : left;
+      }
+      all.sort(BY_HASH);
+      return new Found(all, nextHash, left);
+    }
+  }
+
+  /** Which results the store is to be asked about. */
+  enum Recalling {
+    NONE,
+    /** Those that were short at the question's position. */
+    SHORT,
+    /** Also those that were short at the reader's, so that what it has is not sent again. */
+    SHORT_AND_TOLD
+  }
+
+  private static final Comparator<ChangedResult> BY_HASH =
+      Comparator.comparingLong(ChangedResult::hash);
+
+  private final Engine engine;
   private final PageQuestion question;
+  private final Recalling recalling;
+  private final List<HiddenResult> hidden = new ArrayList<>();
   private final List<ChangedResult> changes = new ArrayList<>();
 
   /** By tag: the posts that were in its result and have left since, nearest first. */
@@ -53,6 +90,9 @@ final class PageSearch {
 
   /** Whether a subscription may have been left out of the last answers, for being short. */
   private LongPredicate hasWaited = _ -> true;
+
+  /** Those that the reader has as of a position at which they were short. */
+  private final LongSet told = new LongOpenHashSet(0);
 
   /** By hash: those that have unsubscribed since. */
   private final Long2ObjectMap<List<SubscriptionKey>> departed = new Long2ObjectOpenHashMap<>();
@@ -66,7 +106,9 @@ final class PageSearch {
   private long toHash;
   private int matches;
 
-  private PageSearch(PageQuestion question) {
+  private PageSearch(Engine engine, PageQuestion question, Recalling recalling) {
+    this.engine = engine;
+    this.recalling = recalling;
     this.question = question;
   }
 
@@ -75,9 +117,10 @@ final class PageSearch {
    *
    * @param wanted it ends soon after this many new matches
    */
-  static Found run(Engine engine, CopyHistory history, PageQuestion asked, int wanted) {
+  static Found run(
+      Engine engine, CopyHistory history, PageQuestion asked, int wanted, Recalling recalling) {
     PageQuestion question = asked.after() < history.began() ? asked.owingAll() : asked;
-    PageSearch search = new PageSearch(question);
+    PageSearch search = new PageSearch(engine, question, recalling);
     List<CopyHistory.Step> later = history.backTo(question.at());
     IntArrayList hashes;
     search.others =
@@ -86,31 +129,33 @@ final class PageSearch {
     if (question.after() >= history.since()) {
       List<CopyHistory.Step> steps = history.after(question.after());
       List<CopyHistory.Step> earlier = steps.subList(later.size(), steps.size());
-      hashes = search.candidates(engine, earlier);
+      hashes = search.candidates(earlier);
       if (question.owedAfter() < question.after()) {
         search.noteEndedWaits(earlier);
+      } else if (recalling == Recalling.SHORT_AND_TOLD) {
+        earlier.forEach(search::noteTold);
       }
       engine.forEachShortHash(question.fromHash(), search.toHash, hashes::add);
     } else {
-      hashes = search.everyone(engine);
+      hashes = search.everyone();
     }
     for (CopyHistory.Step step : later) {
       search.noteLeavers(step);
       search.notePasts(step, hashes);
     }
     search.departed.keySet().forEach((long hash) -> hashes.add((int) hash));
-    search.visit(engine, hashes, wanted);
-    search.changes.sort(Comparator.comparingLong(ChangedResult::hash));
-    return new Found(search.changes, search.toHash, search.waits);
+    search.visit(hashes, wanted);
+    search.changes.sort(BY_HASH);
+    return new Found(search.changes, search.toHash, search.waits, search.hidden);
   }
 
-  private IntArrayList candidates(Engine engine, List<CopyHistory.Step> steps) {
+  private IntArrayList candidates(List<CopyHistory.Step> steps) {
     long count = 0;
     for (CopyHistory.Step step : steps) {
       count += step.trail().entries().length / 2;
     }
     if (count > engine.size()) {
-      return everyone(engine);
+      return everyone();
     }
     IntArrayList hashes = startWith(count);
     for (CopyHistory.Step step : steps) {
@@ -124,7 +169,7 @@ final class PageSearch {
     return hashes;
   }
 
-  private IntArrayList everyone(Engine engine) {
+  private IntArrayList everyone() {
     IntArrayList hashes = startWith(engine.size());
     engine.forEachHash(question.fromHash(), toHash, hashes::add);
     return hashes;
@@ -184,6 +229,18 @@ final class PageSearch {
     hasWaited = waited::contains;
   }
 
+  private void noteTold(CopyHistory.Step step) {
+    forEachPastInRange(
+        step,
+        past -> {
+          if (past instanceof Trail.Standing wait
+              && wait.isShort()
+              && wait.lostAt() <= question.after()) {
+            told.add(past.subscription());
+          }
+        });
+  }
+
   private static boolean endsAWait(Trail.Past past) {
     return past instanceof Trail.Standing standing && standing.isShort();
   }
@@ -197,7 +254,7 @@ final class PageSearch {
     }
   }
 
-  private void visit(Engine engine, IntArrayList hashes, int wanted) {
+  private void visit(IntArrayList hashes, int wanted) {
     long[] sorted = new long[hashes.size()];
     Arrays.setAll(sorted, i -> Trail.hash(hashes.getInt(i)));
     Arrays.sort(sorted);
@@ -225,7 +282,8 @@ final class PageSearch {
     if (view.hasSpares()) {
       // Most are unchanged, if the history is too short to say which.
       if (view.isShort() || view.exactFrom() > question.after()) {
-        visitSpared(view.key(), view.owner(), view.takesExisting(), view.result());
+        visitSpared(
+            view.key(), view.owner(), view.takesExisting(), view.result(), engine::subscribeOf);
       }
       return;
     }
@@ -241,14 +299,16 @@ final class PageSearch {
   }
 
   private void visitDeparted(SubscriptionKey key) {
-    var departure = new Trail.Departure(key.position(), 0, NO_OWNER, /* takesExisting= */ false);
+    var departure = new Trail.Departure(key.position(), 0, NO_OWNER, new byte[0]);
     boolean hadSpares = false;
     for (Trail.Past past : pasts.getOrDefault(key.position(), List.of())) {
       departure = past instanceof Trail.Departure its ? its : departure;
       hadSpares |= past instanceof Trail.Standing;
     }
     if (hadSpares) {
-      visitSpared(key, departure.owner(), departure.takesExisting(), DatedResult.ENDED);
+      byte[] subscribe = departure.subscribe();
+      boolean takesExisting = SubscribeFacts.of(subscribe, 0).existing();
+      visitSpared(key, departure.owner(), takesExisting, DatedResult.ENDED, _ -> subscribe);
       return;
     }
     int count = restore(key.position(), 0);
@@ -258,16 +318,24 @@ final class PageSearch {
   }
 
   private void visitSpared(
-      SubscriptionKey key, byte[] owner, boolean takesExisting, DatedResult now) {
+      SubscriptionKey key,
+      byte[] owner,
+      boolean takesExisting,
+      DatedResult now,
+      LongFunction<byte[]> records) {
     long subscribe = key.position();
     if (subscribe > question.at()) {
       return;
     }
     DatedResult then = now.asOf(question.at(), pasts.getOrDefault(subscribe, List.of()));
-    if (then.isShort()) {
-      boolean isNewcomer = then.lostAt() == subscribe && then.matches().isEmpty();
-      long owedAfter = Math.max(question.owedAfter(), subscribe - 1);
-      waits = waits.and(new Waits(owedAfter, isNewcomer ? subscribe : 0));
+    if ((then.isShort() && recalling != Recalling.NONE) || told.contains(subscribe)) {
+      long from = Math.max(question.owedAfter(), subscribe);
+      var retrospect =
+          new Retrospect(subscribe, records.apply(subscribe), from, question.at(), then);
+      hidden.add(new HiddenResult(key, owner, retrospect, question.owedAfter()));
+      matches += retrospect.k();
+    } else if (then.isShort()) {
+      waits = waits.and(Waits.of(subscribe, question.owedAfter()));
     } else if (then.changedAt() > question.after()) {
       boolean isOwed = then.lostAt() > question.after() && hasWaited.test(subscribe);
       long after = isOwed ? question.owedAfter() : question.after();

@@ -65,7 +65,7 @@ public record Page(
     if (nextHash <= question.fromHash() || nextHash > question.toHash()) {
       throw new MalformedException("a page that ends at " + nextHash + " answers " + question);
     }
-    Waits waits = new Waits(in.i64(), in.i64());
+    Waits waits = Waits.read(in);
     if (waits.owedAfter() < question.owedAfter()) {
       throw new MalformedException("a page with " + waits + " answers " + question);
     }
@@ -132,7 +132,7 @@ public record Page(
       this.out = out;
       this.question = question;
       nextHashAt = out.reserve(Long.BYTES);
-      out.i64(waits.owedAfter()).i64(waits.oldestNewcomer());
+      waits.write(out);
     }
 
     public void result(SubscriptionKey key, byte[] owner, int matches) {

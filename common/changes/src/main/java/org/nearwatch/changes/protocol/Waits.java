@@ -1,18 +1,38 @@
 package org.nearwatch.changes.protocol;
 
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+
 /**
- * What is owed for the results that some pages left out because they were short. It is two numbers
- * however many those are.
+ * What is owed for the results that some pages left out, because they were short and the store
+ * could not tell what they were. It is one number however many those are.
  *
  * @param owedAfter the reader may lack their matches that entered after this position
- * @param oldestNewcomer the least position of their subscribes, if each is still waiting for its
- *     first match; otherwise 0
  */
-public record Waits(long owedAfter, long oldestNewcomer) {
-  public static final Waits NONE = new Waits(Long.MAX_VALUE, Long.MAX_VALUE);
+public record Waits(long owedAfter) {
+  public static final Waits NONE = new Waits(Long.MAX_VALUE);
+
+  /** For one subscription, whose matches the reader has up to a position. */
+  public static Waits of(long subscription, long after) {
+    return new Waits(Math.max(after, subscription - 1));
+  }
 
   public Waits and(Waits other) {
-    return new Waits(
-        Math.min(owedAfter, other.owedAfter), Math.min(oldestNewcomer, other.oldestNewcomer));
+    return new Waits(Math.min(owedAfter, other.owedAfter));
+  }
+
+  public boolean areAny() {
+    return !equals(NONE);
+  }
+
+  /** The second number tells a gateway of 0.4.0 that its progress must wait for them. */
+  void write(WireWriter out) {
+    out.i64(owedAfter).i64(areAny() ? 0 : Long.MAX_VALUE);
+  }
+
+  static Waits read(WireReader in) {
+    Waits waits = new Waits(in.i64());
+    var _ = in.i64();
+    return waits;
   }
 }

@@ -29,10 +29,14 @@ import org.nearwatch.core.record.Fill;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.delivery.Bodies;
+import org.nearwatch.delivery.Hindsight;
 import org.nearwatch.delivery.client.DeliveryClient;
 import org.nearwatch.delivery.server.DeliveryServer;
+import org.nearwatch.engine.DatedResult;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.engine.RankedMatch;
+import org.nearwatch.engine.Retrospect;
+import org.nearwatch.engine.SubscriptionView;
 import org.nearwatch.engine.Want;
 import org.nearwatch.testkit.Market;
 import org.nearwatch.testkit.MarketSearch;
@@ -44,6 +48,7 @@ import org.nearwatch.testkit.SimWorld;
  */
 final class MarketRig implements ChangeSink {
   private static final int TICK_MILLIS = 50;
+  private static final int STORE_PATIENCE_MILLIS = 1000;
   private static final int GROUP = 1;
 
   /** A match that the reader was sent. */
@@ -63,6 +68,9 @@ final class MarketRig implements ChangeSink {
 
   /** Whose widens and fills are written in this tick. */
   Predicate<MarketSearch> refills = _ -> true;
+
+  /** Whether the store tells a result's past at once, and not only when it has filled that. */
+  boolean recallsAtOnce;
 
   /** How long the reader takes for a page. */
   int pageMillis;
@@ -105,9 +113,36 @@ final class MarketRig implements ChangeSink {
                 Arrays.stream(posts).takeWhile(kept::contains).mapToObj(records::get).toList();
             env.loop().execute(() -> done.accept(run));
           };
-      server = new DeliveryServer(env, this);
+      env.level().reach(env.level().newest());
+      Hindsight store = (question, done) -> recall(question, done, STORE_PATIENCE_MILLIS);
+      server = new DeliveryServer(env, this, store, DeliveryServer.MAX_REQUESTS);
       new ChangeServer(env, server, this, files, historyBytes, () -> 0);
       forget();
+    }
+
+    private void recall(Retrospect question, Consumer<DatedResult> done, int leftMillis) {
+      SubscriptionView view = engine.view(question.subscription());
+      if (recallsAtOnce || view == null || !view.isShort()) {
+        DatedResult result =
+            question.resolve(
+                searches
+                    .get(question.subscription())
+                    .hitsDuring(question.from(), question.to())
+                    .map(
+                        hit ->
+                            new Retrospect.Life(
+                                hit.post().position,
+                                hit.rank(),
+                                hit.post().shard(),
+                                hit.post().removedAt()))
+                    .toList(),
+                /* isWhole= */ true);
+        env.loop().schedule(2, () -> done.accept(result));
+      } else if (leftMillis > 0) {
+        env.loop().schedule(10, () -> recall(question, done, leftMillis - 10));
+      } else {
+        done.accept(null);
+      }
     }
 
     /** Starts its history afresh, as a copy that has just been loaded does. */

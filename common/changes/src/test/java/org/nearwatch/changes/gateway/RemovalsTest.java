@@ -13,7 +13,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.nearwatch.changes.protocol.Cause;
 import org.nearwatch.core.plan.Plan.RejectedException;
-import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.Market.Listing;
 import org.nearwatch.testkit.MarketSearch;
 import org.nearwatch.testkit.Trade;
@@ -158,13 +157,10 @@ class RemovalsTest {
       rig.awaitProgress();
       assertThat(earlier).allMatch(each -> rig.causesOf(each, post).size() == 1);
     }
-    assertThat(rig.passed).isPositive();
+    assertThat(rig.passed).isZero();
   }
 
   @Test
-  @KnownBug(
-      value = "in a steady flow of subscribes with existing, progress passes their first matches",
-      failsWith = "[newcomers passed over]")
   void progressPassesNoNewcomerHoweverManyCome() {
     ladder(1);
     newcomers();
@@ -176,9 +172,6 @@ class RemovalsTest {
   }
 
   @Test
-  @KnownBug(
-      value = "changes get no progress for as long as one result or another is short",
-      failsWith = "[progress after 5 s]")
   void briefWaitsThatOverlapDoNotPutProgressOffForEver() {
     List<MarketSearch> searches = new ArrayList<>();
     List<Listing> held = new ArrayList<>();
@@ -203,7 +196,7 @@ class RemovalsTest {
   }
 
   @Test
-  void trapAPostToANewcomerThatProgressPassedOverIsNewAfterAResume() {
+  void trapAPostToANewcomerThatWasShortAtAProgressIsNewAfterAResume() {
     newcomers();
     for (int n = 0; n < 20; n++) {
       MarketSearch search = subscribe("sofa" + n, 1, true);
@@ -231,6 +224,7 @@ class RemovalsTest {
   @MethodSource("seeds")
   void everyChangeIsExactAndNoAlertIsLost(long seed) throws RejectedException {
     rig = new MarketRig(seed, seed % 2 == 0 ? 20_000 : 1 << 20);
+    rig.recallsAtOnce = seed % 3 == 0;
     var random = new SplittableRandom(seed);
     var kind =
         new Trade.Kind(
@@ -256,8 +250,7 @@ class RemovalsTest {
     rig.traffic = rig.market::tick;
     rig.refills = _ -> true;
     rig.world.runFor(1000);
-    rig.awaitProgress();
-    rig.passed = 0;
+
     rig.awaitProgress();
 
     assertThat(rig.passed).isZero();

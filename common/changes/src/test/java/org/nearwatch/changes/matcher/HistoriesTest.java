@@ -54,7 +54,7 @@ class HistoriesTest {
     long after = step(K);
 
     assertThat(histories.bytes()).isLessThanOrEqualTo(ROOM);
-    assertThat(histories.search(question(39, before), 1)).isNull();
+    assertThat(histories.search(question(39, before), 1, PageSearch.Recalling.NONE)).isNull();
     assertResultsAt(39, after);
 
     apply(39, post());
@@ -137,7 +137,8 @@ class HistoriesTest {
   }
 
   private void assertResultsAt(int group, long at) {
-    PageSearch.Found found = histories.search(question(group, at), Integer.MAX_VALUE);
+    PageSearch.Found found =
+        histories.search(question(group, at), Integer.MAX_VALUE, PageSearch.Recalling.NONE);
     assertThat(found).isNotNull();
     long[] nearest = LongStream.range(0, K).map(i -> at - i).toArray();
     assertThat(found.changes())

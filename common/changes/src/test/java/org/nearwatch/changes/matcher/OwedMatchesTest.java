@@ -93,7 +93,9 @@ class OwedMatchesTest {
 
   private List<Long> addedAt(long at) {
     var question = new PageQuestion(1, owedAfter, after, at, 0, Part.HASHES);
-    return PageSearch.run(engine, history, question, 100).changes().stream()
+    return PageSearch.run(engine, history, question, 100, PageSearch.Recalling.NONE)
+        .changes()
+        .stream()
         .flatMap(
             change ->
                 IntStream.range(0, change.order().length)

@@ -111,7 +111,8 @@ class PageSearchTest {
     step(0, live.size(), 0);
 
     var question = new PageQuestion(1, 0, 0, at, 0, Part.HASHES);
-    assertThat(PageSearch.run(engine, history, question, 100).changes()).hasSizeBetween(5, 40);
+    assertThat(PageSearch.run(engine, history, question, 100, PageSearch.Recalling.NONE).changes())
+        .hasSizeBetween(5, 40);
     Map<Long, List<Long>> found = new HashMap<>();
     follow(Part.WHOLE, 0, at, found);
     Map<Long, List<Long>> expected = new HashMap<>(past.get(at));
@@ -124,7 +125,8 @@ class PageSearchTest {
   void aPageOfLongPostsGathersFewOfThem() {
     long at = fortySteps().getLast();
     var question = new PageQuestion(1, 0, 0, at, 0, Part.HASHES);
-    PageSearch.Found found = PageSearch.run(engine, history, question, 1000);
+    PageSearch.Found found =
+        PageSearch.run(engine, history, question, 1000, PageSearch.Recalling.NONE);
     List<Long> taken = new ArrayList<>();
 
     var _ =
@@ -172,7 +174,10 @@ class PageSearchTest {
     whole.forEach(
         (at, changed) -> {
           var question = new PageQuestion(1, 0, 0, at, 0, Part.HASHES);
-          assertThat(PageSearch.run(engine, history, question, Integer.MAX_VALUE).changes())
+          assertThat(
+                  PageSearch.run(
+                          engine, history, question, Integer.MAX_VALUE, PageSearch.Recalling.NONE)
+                      .changes())
               .map(change -> entry(change.key(), Arrays.stream(change.order()).boxed().toList()))
               .isNotEmpty()
               .containsExactlyInAnyOrderElementsOf(
@@ -206,7 +211,12 @@ class PageSearchTest {
     since.add(end, requireNonNull(loaded.takeTrail()));
 
     assertThat(
-            PageSearch.run(loaded, since, new PageQuestion(1, 0, 0, at, 0, Part.HASHES), 10)
+            PageSearch.run(
+                    loaded,
+                    since,
+                    new PageQuestion(1, 0, 0, at, 0, Part.HASHES),
+                    10,
+                    PageSearch.Recalling.NONE)
                 .changes())
         .map(change -> change.key().position() + new String(change.owner(), UTF_8))
         .containsExactlyInAnyOrder("1ann", "2ann", "3");
@@ -225,7 +235,9 @@ class PageSearchTest {
   private void follow(Part part, long after, long at, Map<Long, List<Long>> found) {
     for (long cursor = part.fromHash(); cursor < part.toHash(); ) {
       var question = new PageQuestion(1, after, after, at, cursor, part.toHash());
-      PageSearch.Found some = PageSearch.run(engine, history, question, 1 + random.nextInt(1000));
+      PageSearch.Found some =
+          PageSearch.run(
+              engine, history, question, 1 + random.nextInt(1000), PageSearch.Recalling.NONE);
       var out = new WireWriter();
       assertThat(new PageDraft(question, some, records::get, 1).write(out)).isTrue();
       Page page = Page.read(question, false, new WireReader(out.toBytes()));

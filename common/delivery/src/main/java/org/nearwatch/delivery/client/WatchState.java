@@ -208,13 +208,15 @@ final class WatchState extends Interest {
     flags |= copy.source.lacksACopy() ? DeliveryProtocol.STANDS_IN : 0;
     flags |= owner.isCompact() ? DeliveryProtocol.RESENDS : 0;
     flags |= owner.isOnTrial() ? DeliveryProtocol.ON_TRIAL : 0;
+    flags |= known > 0 && shown == null ? DeliveryProtocol.UNSEEN : 0;
     if (keepsNone) {
       flags |= DeliveryProtocol.ALL_BODIES | DeliveryProtocol.KEEPS_NO_BODIES;
     } else if (!owner.isDelta() && newest == null && kept == null) {
       flags |= DeliveryProtocol.ALL_BODIES;
     }
     long floor = Math.max(Math.max(key.position(), exactThrough), owner.position());
-    copy.link.watch(this, copy, floor, newest == null ? known : newest.from, flags, owner.width());
+    long held = known == 0 ? 0 : Math.max(known, exactThrough);
+    copy.link.watch(this, copy, floor, newest == null ? held : newest.from, flags, owner.width());
   }
 
   @Override

@@ -13,6 +13,7 @@ import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.delivery.Bodies;
 import org.nearwatch.delivery.DeliveryProtocol;
+import org.nearwatch.delivery.Hindsight;
 import org.nearwatch.delivery.Slicer;
 import org.nearwatch.engine.Engine;
 
@@ -40,6 +41,7 @@ public final class DeliveryServer {
 
   private final Loop loop;
   private final Bodies bodies;
+  private final Hindsight hindsight;
   private final Int2ObjectMap<ServedCopy> byGroup = new Int2ObjectLinkedOpenHashMap<>();
   private final Int2ObjectMap<ServedCopy> bySerial = new Int2ObjectOpenHashMap<>();
   private final List<GatewayTrunk> gateways = new ArrayList<>();
@@ -58,11 +60,12 @@ public final class DeliveryServer {
 
   /** Starts to accept gateways. */
   public DeliveryServer(Env env, Bodies bodies) {
-    this(env, bodies, MAX_REQUESTS);
+    this(env, bodies, Hindsight.none(env.loop()), MAX_REQUESTS);
   }
 
-  /** The same, with a lower limit than {@link #MAX_REQUESTS}. */
-  public DeliveryServer(Env env, Bodies bodies, int maxRequests) {
+  /** The same, with a store, and perhaps a lower limit than {@link #MAX_REQUESTS}. */
+  public DeliveryServer(Env env, Bodies bodies, Hindsight hindsight, int maxRequests) {
+    this.hindsight = hindsight;
     this.loop = env.loop();
     this.bodies = bodies;
     places = new Places(maxRequests);
@@ -70,6 +73,10 @@ public final class DeliveryServer {
     answers = new Slicer(loop, this::answerSome, this::flush);
     patrol = loop.every(PATROL_MILLIS, this::flush);
     env.network().serve(DeliveryProtocol.SERVICE, link -> new GatewayTrunk(this, link));
+  }
+
+  public Hindsight hindsight() {
+    return hindsight;
   }
 
   /** To be called before any copy is added. */
@@ -80,7 +87,8 @@ public final class DeliveryServer {
   /** Offers a copy that has applied the feed through {@code position}, in place of any earlier. */
   public void add(int group, Engine engine, long position) {
     remove(group);
-    ServedCopy copy = new ServedCopy(++serials, group, engine, position);
+    ServedCopy copy =
+        new ServedCopy(++serials, group, engine, position, new Recalls(loop, hindsight));
     byGroup.put(group, copy);
     bySerial.put(copy.serial, copy);
     observers.forEach(each -> each.add(group, engine, position));

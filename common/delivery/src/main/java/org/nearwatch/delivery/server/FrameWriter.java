@@ -14,6 +14,7 @@ import org.nearwatch.core.record.Records;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.delivery.Bodies;
 import org.nearwatch.delivery.DeliveryProtocol;
+import org.nearwatch.engine.DatedResult;
 import org.nearwatch.engine.Fates;
 import org.nearwatch.engine.RankedMatch;
 import org.nearwatch.engine.SubscriptionView;
@@ -24,7 +25,9 @@ final class FrameWriter {
   enum Outcome {
     WRITTEN,
     GONE,
-    /** The result waits for a fill. Whoever needs to know that has been sent a HOLD. */
+    /** An earlier result was written, with a HOLD. The present one is still owed. */
+    RECALLED,
+    /** The result waits for the store. Whoever needs to know that has been sent a HOLD. */
     SHORT,
     /** Nothing was written, for want of the bodies in {@link #missing}. */
     COLD
@@ -50,6 +53,7 @@ final class FrameWriter {
   private final Long2IntOpenHashMap bodyNumbers = new Long2IntOpenHashMap();
   private final long[] order = new long[Records.MAX_K];
   private final long[] stamps = new long[Records.MAX_K];
+  private final int[] shards = new int[Records.MAX_K];
   private final byte[] @Nullable [] records = new byte[Records.MAX_K][];
   private final int[] numbers = new int[Records.MAX_K];
   private final LongArrayList missing = new LongArrayList();
@@ -58,6 +62,11 @@ final class FrameWriter {
   private long cutPosition = -1;
   private long cutBefore;
   private int bodyBytes;
+
+  // With the arrays above, the result that was last loaded.
+  private int count;
+  private boolean isDated;
+  private long lostAt;
 
   FrameWriter(
       Loop loop, Consumer<WireWriter> channel, Bodies bodies, Credit credit, ServerTally tally) {
@@ -99,42 +108,98 @@ final class FrameWriter {
       mark(DeliveryProtocol.OTHER, request, before);
       return Outcome.GONE;
     }
+    if (!isChange) {
+      request.copy.recalls.dateIfUnseen(request, view);
+      Recalls.Recall recall = request.copy.recalls.next(request);
+      if (recall != null) {
+        return writeRecall(request, recall, fetched);
+      }
+    }
     if (view.isShort()) {
       if (isChange || request.isRead) {
         hold(request, before);
       }
       return Outcome.SHORT;
     }
-    int count = view.result(order);
-    boolean isDated = view.hasSpares();
-    long[] entered = isDated ? stampsOf(view, count) : order;
-    long changedAt = view.lostAt();
+    load(view);
+    if (!write(request, request.copy.tick, request.copy.position, before, fetched)) {
+      return Outcome.COLD;
+    }
+    sendIfFull();
+    return Outcome.WRITTEN;
+  }
+
+  private Outcome writeRecall(
+      Request watch, Recalls.Recall recall, Long2ObjectFunction<byte[]> fetched) {
+    if (recall.result == null) {
+      return Outcome.SHORT;
+    }
+    load(recall.result);
+    if (!write(watch, recall.tick, recall.position, recall.position, fetched)) {
+      return Outcome.COLD;
+    }
+    // In the same frame, or the gateway would take that result for the present one.
+    out.u8(DeliveryProtocol.HOLD).varint(watch.id);
+    sendIfFull();
+    watch.known = recall.position;
+    watch.copy.recalls.end(watch, recall);
+    return Outcome.RECALLED;
+  }
+
+  private void load(SubscriptionView view) {
+    count = view.result(order);
+    isDated = view.hasSpares();
+    lostAt = view.lostAt();
+    for (int rank = 0; isDated && rank < count; rank++) {
+      stamps[rank] = view.entered(rank);
+      shards[rank] = view.shard(rank);
+    }
+  }
+
+  private void load(DatedResult result) {
+    count = result.matches().size();
+    isDated = true;
+    lostAt = result.lostAt();
+    for (int rank = 0; rank < count; rank++) {
+      RankedMatch match = result.matches().get(rank);
+      order[rank] = match.post();
+      stamps[rank] = match.entered();
+      shards[rank] = match.shard();
+    }
+  }
+
+  /** Writes the result that was last loaded, at a cut, unless bodies are {@link #missing}. */
+  private boolean write(
+      Request request, long tick, long position, long before, Long2ObjectFunction<byte[]> fetched) {
+    long[] entered = isDated ? stamps : order;
+    long changedAt = lostAt;
     for (int rank = 0; rank < count; rank++) {
       changedAt = Math.max(changedAt, entered[rank]);
     }
     if (!request.isRead && changedAt <= request.known) {
-      mark(DeliveryProtocol.SAME, request, before);
-      return Outcome.WRITTEN;
+      cut(tick, position, before);
+      out.u8(DeliveryProtocol.SAME).varint(request.id);
+      return true;
     }
     missing.clear();
     missingShards.clear();
     byte[] subscribe =
         request.isRead ? find(request, request.subscription, RankedMatch.NO_SHARD, fetched) : null;
-    long bodiesAfter = request.bodiesAfter(view.lostAt());
+    long bodiesAfter = request.bodiesAfter(lostAt);
     int mask = 0;
     for (int rank = 0; rank < count; rank++) {
       if (entered[rank] > bodiesAfter) {
         mask |= 1 << rank;
         numbers[rank] = bodyNumbers.get(order[rank]);
-        records[rank] =
-            numbers[rank] > 0 ? null : find(request, order[rank], view.shard(rank), fetched);
+        int shard = isDated ? shards[rank] : RankedMatch.NO_SHARD;
+        records[rank] = numbers[rank] > 0 ? null : find(request, order[rank], shard, fetched);
       }
     }
     if (!missing.isEmpty()) {
-      return Outcome.COLD;
+      return false;
     }
     int start = out.size();
-    cut(request.copy, before);
+    cut(tick, position, before);
     boolean onlyGained = !isDated && request.hasOrder && !request.has(DeliveryProtocol.ALL_BODIES);
     out.u8(
         request.isRead
@@ -153,18 +218,11 @@ final class FrameWriter {
       out.varint(cutPosition - order[rank]);
     }
     writeBodies(mask);
-    credit.spendOnResult(out.size() - start, Integer.bitCount(mask), isChange);
+    credit.spendOnResult(
+        out.size() - start, Integer.bitCount(mask), request.state == Request.State.DIRTY);
     request.sent(changedAt);
     tally.results++;
-    sendIfFull();
-    return Outcome.WRITTEN;
-  }
-
-  private long[] stampsOf(SubscriptionView view, int count) {
-    for (int rank = 0; rank < count; rank++) {
-      stamps[rank] = view.entered(rank);
-    }
-    return stamps;
+    return true;
   }
 
   private void gone(Request request, long before) {
@@ -208,17 +266,17 @@ final class FrameWriter {
       tick = Math.max(tick, copy.tick);
     }
     behind.clear();
-    int count = 0;
+    int late = 0;
     int index = 0;
     for (ServedCopy copy : copies) {
       long sent = sentThrough.applyAsLong(copy);
       if (sent < highest) {
         behind.varint(index).varint(highest - copy.position).varint(copy.position - sent);
-        count++;
+        late++;
       }
       index++;
     }
-    out.u8(DeliveryProtocol.POSITIONS).varint(takenUp).varint(tick).varint(highest).varint(count);
+    out.u8(DeliveryProtocol.POSITIONS).varint(takenUp).varint(tick).varint(highest).varint(late);
     out.raw(behind.array(), 0, behind.size());
   }
 
@@ -264,13 +322,14 @@ final class FrameWriter {
   }
 
   private void cut(ServedCopy copy, long before) {
-    if (copy.position != cutPosition || before != cutBefore) {
-      cutPosition = copy.position;
+    cut(copy.tick, copy.position, before);
+  }
+
+  private void cut(long tick, long position, long before) {
+    if (position != cutPosition || before != cutBefore) {
+      cutPosition = position;
       cutBefore = before;
-      out.u8(DeliveryProtocol.CUT)
-          .varint(copy.tick)
-          .varint(cutPosition)
-          .varint(cutPosition - before);
+      out.u8(DeliveryProtocol.CUT).varint(tick).varint(cutPosition).varint(cutPosition - before);
     }
   }
 

@@ -265,6 +265,8 @@ final class GatewayLink {
     if (settle(request, frame.answer(request, request.copy.position, fetched))) {
       unreported = true;
     } else if (Arrays.stream(frame.missing()).anyMatch(unavailable)) {
+      // A recalled post may have been erased since.
+      request.copy.recalls.forget(request);
       loop.schedule(
           RETRY_MILLIS,
           () -> {
@@ -288,6 +290,8 @@ final class GatewayLink {
     if (outcome == Outcome.SHORT) {
       request.flags |= request.state == State.DIRTY ? DeliveryProtocol.RESUMES : 0;
       request.copy.awaitFill(request);
+    } else if (outcome == Outcome.RECALLED) {
+      owe(request);
     } else if (outcome == Outcome.GONE || request.isRead) {
       forget(request);
     } else {
@@ -300,6 +304,9 @@ final class GatewayLink {
   private void fetch(Request request, Long2ObjectFunction<byte[]> earlier) {
     long[] positions = frame.missing();
     request.state = State.FETCHING;
+    if (request.has(DeliveryProtocol.RESUMES)) {
+      request.copy.recalls.add(request);
+    }
     server.places.fetchBegan(++fetches);
     bodies.fetch(
         request.copy.group,
@@ -329,6 +336,7 @@ final class GatewayLink {
     }
     request.copy.drop(request);
     request.state = State.DONE;
+    request.copy.recalls.forget(request);
     requests.remove(request.id);
     server.places.give(request);
     tally.requests--;

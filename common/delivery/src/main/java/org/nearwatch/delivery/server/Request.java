@@ -18,7 +18,8 @@ import org.nearwatch.delivery.WarmedMap;
  * DIRTY    → OWED       that would need the disk, or far more than the link's credit: a HOLD is sent
  * DIRTY    → SHORT      its result waits for a fill: a HOLD is sent
  * OWED     → SHORT      the same, with a HOLD only for a read; so from FETCHING
- * SHORT    → OWED       the result is whole again, or the subscription is gone
+ * OWED     → SHORT      a watch waits for one of its {@link Recalls}
+ * SHORT    → OWED       the result is whole again, the subscription is gone, or a recall has ended
  * any      → DONE       the gateway forgets it, or the copy or the link goes
  * </pre>
  */

@@ -19,6 +19,7 @@ final class ServedCopy {
   final int serial;
   final int group;
   final Engine engine;
+  final Recalls recalls;
 
   /** The number of the tick at whose end it stands, or 0 before its first step. */
   long tick;
@@ -40,7 +41,8 @@ final class ServedCopy {
   private int changedCount;
   private int watchers;
 
-  ServedCopy(int serial, int group, Engine engine, long position) {
+  ServedCopy(int serial, int group, Engine engine, long position, Recalls recalls) {
+    this.recalls = recalls;
     this.serial = serial;
     this.group = group;
     this.engine = engine;
@@ -80,12 +82,10 @@ final class ServedCopy {
     step = new Step(tick, position, nowMillis);
     position = toPosition;
     tick = toTick;
+    recalls.stepped(tick);
     engine.drainChanged(collect);
     noteChanges();
-    for (Request request : relieved) {
-      unlink(request);
-      request.gateway.owe(request);
-    }
+    relieved.forEach(this::relieve);
     relieved.clear();
     while (!early.isEmpty() && early.first().floor <= position) {
       Request request = early.removeFirst();
@@ -93,9 +93,18 @@ final class ServedCopy {
     }
   }
 
+  /** Has a request looked at again, if it is SHORT. */
+  void relieve(Request request) {
+    if (request.state == State.SHORT) {
+      unlink(request);
+      request.gateway.owe(request);
+    }
+  }
+
   /** Notes that the gateway has a watch's present result, and is to hear of its changes. */
   void keepUp(Request watch) {
     follow(watch, State.CLEAN);
+    recalls.forget(watch);
   }
 
   /**
@@ -103,6 +112,7 @@ final class ServedCopy {
    */
   void awaitFill(Request request) {
     follow(request, State.SHORT);
+    recalls.add(request);
   }
 
   private void follow(Request request, State next) {
@@ -150,7 +160,7 @@ final class ServedCopy {
     }
   }
 
-  private boolean isShort(long subscription) {
+  boolean isShort(long subscription) {
     SubscriptionView view = engine.view(subscription);
     return view != null && view.isShort();
   }

@@ -52,6 +52,10 @@ public final class RefillWiring {
     return refiller != null;
   }
 
+  public boolean hasBacklog() {
+    return refiller != null && refiller.hasBacklog();
+  }
+
   public void begin(List<Copy> running) {
     refiller = new Refiller(env.loop(), new FeedWriter(env, logs), store);
     running.forEach(this::add);

@@ -48,6 +48,7 @@ public final class Contents {
 
   private final Renewals renewals = new Renewals(runs);
   private final LongSortedSet superseded;
+  private final RecentRemoves removes = new RecentRemoves();
   private Tail.Buffers spare = new Tail.Buffers();
   private Tail tail = newTail();
   private long posts;
@@ -200,17 +201,24 @@ public final class Contents {
     }
   }
 
-  /** Removes the post at a position, if it is live. */
-  public void removePost(long position) throws IOException {
-    Renewals.Found renewal = renewals.of(position);
-    remove(Records.POST, position);
+  /** They stand at a position, and are to keep their past from there, in so much heap. */
+  public void keepPastFrom(long position, long mostBytes) {
+    removes.beginAt(position, mostBytes);
+  }
+
+  /** Removes a post, if it is live, by the remove at a position. */
+  public void removePost(long post, long at) throws IOException {
+    Renewals.Found renewal = renewals.of(post);
+    // A search that sees the post removed must find its remove.
+    remove(Records.POST, post, () -> removes.add(post, at));
     end(renewal);
   }
 
-  private void remove(byte kind, long position) throws IOException {
+  private void remove(byte kind, long position, Runnable first) throws IOException {
     for (Run run : runs) {
       int doc = run.find(position);
       if (doc >= 0 && run.states.isLive(doc) && run.kind(doc) == kind) {
+        first.run();
         run.states.remove(doc);
         superseded.remove(position);
         count(kind, position, -1);
@@ -228,7 +236,7 @@ public final class Contents {
       if (doc >= 0 && run.states.isLive(doc) && run.kind(doc) == Records.SUBSCRIBE) {
         byte[] record = recordIfSound(run, doc);
         if (record == null || Records.key(record, 0, key.position()).equals(key)) {
-          remove(Records.SUBSCRIBE, key.position());
+          remove(Records.SUBSCRIBE, key.position(), () -> {});
         }
       }
     }
@@ -242,6 +250,7 @@ public final class Contents {
 
   /** A removed record is kept until the second call after its removal, and then until a rewrite. */
   public void age() {
+    removes.age();
     runs.forEach(run -> run.states.age());
   }
 
@@ -372,7 +381,7 @@ public final class Contents {
 
   /** For the steps of an {@link Inquiry}. */
   public View view() {
-    return new View(shard, runs);
+    return new View(shard, runs, removes);
   }
 
   /** The contents at one moment, on their way to the disk. Only one may be open. */

@@ -3,6 +3,8 @@ package org.nearwatch.store.index;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.storage.PastAnswer;
+import org.nearwatch.storage.PastQuestion;
 import org.nearwatch.storage.Question;
 import org.nearwatch.storage.StoredMatch;
 
@@ -20,7 +22,16 @@ public final class Inquiry {
   private @Nullable Visit visit;
 
   public Inquiry(Question question, View first) {
-    search = new NearestSearch(question, first.shard);
+    this(question, null, first);
+  }
+
+  /** The contents must have reached the question's position. What has come since plays no part. */
+  public Inquiry(PastQuestion past, View first) {
+    this(past.question(), new NearestSearch.Span(past.from(), past.to(), first.removes), first);
+  }
+
+  private Inquiry(Question question, NearestSearch.@Nullable Span span, View first) {
+    search = new NearestSearch(question, first.shard, span);
     end = first.end;
   }
 
@@ -57,6 +68,11 @@ public final class Inquiry {
     }
     List<IndexSegment> segments = Contents.segments(visit == null ? view.runs : List.of(run));
     return new Visit(segments, segments.getLast().lastPosition(), new Walk(search, segments));
+  }
+
+  /** The answer to a question about the past, or null if the contents have forgotten that. */
+  public @Nullable PastAnswer past() {
+    return search.past();
   }
 
   /** Nearest first. */

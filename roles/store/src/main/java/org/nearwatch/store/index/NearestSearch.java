@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.geo.Sphere;
@@ -20,6 +21,7 @@ import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.Terms;
 import org.nearwatch.core.record.Where;
+import org.nearwatch.storage.PastAnswer;
 import org.nearwatch.storage.Question;
 import org.nearwatch.storage.StoredMatch;
 
@@ -47,6 +49,9 @@ final class NearestSearch {
   /** For each word, the terms of which a post that has it has one. */
   private record Spelling(String text, List<int[]> words) {}
 
+  /** What a {@link PastQuestion} adds to a search. */
+  record Span(long from, long to, RecentRemoves removes) {}
+
   private final Question question;
   private final int shard;
   private final double[] pin = new double[3];
@@ -62,6 +67,8 @@ final class NearestSearch {
   private final int @Nullable [] anyOf;
 
   private final NavigableSet<StoredMatch> found = new TreeSet<>();
+  private final List<PastAnswer.Removed> removed = new ArrayList<>(0);
+  private final @Nullable Span span;
   private Reach reach;
   private long effortLeft;
 
@@ -70,7 +77,8 @@ final class NearestSearch {
 
   private final double[] lastVector = new double[3];
 
-  NearestSearch(Question question, int shard) {
+  NearestSearch(Question question, int shard, @Nullable Span span) {
+    this.span = span;
     this.question = question;
     this.shard = shard;
     byte[] subscribe = question.subscribe();
@@ -139,6 +147,22 @@ final class NearestSearch {
 
   List<StoredMatch> matches() {
     return List.copyOf(found);
+  }
+
+  /** Once it is done, for a search with a span. Null if the shard has forgotten the end of that. */
+  @Nullable PastAnswer past() {
+    Span asked = Objects.requireNonNull(span);
+    long since = asked.removes().since();
+    if (since > asked.to()) {
+      return null;
+    }
+    List<PastAnswer.Removed> near =
+        removed.stream()
+            .filter(each -> reach.includes(each.match().rank(), each.match().position()))
+            .distinct()
+            .toList();
+    boolean isWhole = since <= asked.from() && near.size() <= PastAnswer.MOST_REMOVED;
+    return new PastAnswer(matches(), isWhole ? near : List.of(), isWhole);
   }
 
   /** Terms of which every match in a run has one, and as few other docs as may be. */
@@ -220,8 +244,16 @@ final class NearestSearch {
     return rank <= reach.rank();
   }
 
-  boolean wants(double rank, long position) {
-    return position > question.after() && reach.includes(rank, position);
+  /** Whether a doc in its state could count. */
+  boolean wants(States states, int doc) {
+    return span == null ? states.isLive(doc) : !states.isGone(doc);
+  }
+
+  boolean wants(double rank, long position, boolean isLive) {
+    return position > question.after()
+        && reach.includes(rank, position)
+        && (span == null
+            || (position <= span.to() && (isLive || span.removes().of(position) > span.from())));
   }
 
   double rank(double[] vectors, int at) {
@@ -237,24 +269,31 @@ final class NearestSearch {
     return rank(lastVector, 0);
   }
 
-  /** Considers a live post that it wants, which it may have judged before. */
-  void judge(double rank, long position, byte[] post, int effort) {
+  /** Considers a post that it wants, which it may have judged before. */
+  void judge(double rank, long position, boolean isLive, byte[] post, int effort) {
     effortLeft -= effort;
-    if (matches(post)) {
-      found.add(
-          new StoredMatch(
-              rank,
-              position,
-              Records.latE7(post, 0),
-              Records.lonE7(post, 0),
-              shard,
-              question.withAttributes() ? StoredMatch.attributesOf(post) : null));
-      if (found.size() > question.count()) {
-        found.removeLast();
-      }
-      if (found.size() == question.count()) {
-        reach = new Reach(found.last().rank(), found.last().position());
-      }
+    if (!matches(post)) {
+      return;
+    }
+    var match =
+        new StoredMatch(
+            rank,
+            position,
+            Records.latE7(post, 0),
+            Records.lonE7(post, 0),
+            shard,
+            question.withAttributes() ? StoredMatch.attributesOf(post) : null);
+    long removedAt = span == null || isLive ? Long.MAX_VALUE : span.removes().of(position);
+    if (span != null && removedAt <= span.to()) {
+      removed.add(new PastAnswer.Removed(match, removedAt));
+      return;
+    }
+    found.add(match);
+    if (found.size() > question.count()) {
+      found.removeLast();
+    }
+    if (found.size() == question.count()) {
+      reach = new Reach(found.last().rank(), found.last().position());
     }
   }
 

@@ -77,7 +77,7 @@ public final class Rewrite {
           wallMillis,
           key ->
               renumbered(run -> table(passes.get(run), states.get(run), key), key == Key.POSITION),
-          renumbered(run -> passes.get(run).postings(), /* removedToo= */ false));
+          renumbered(run -> passes.get(run).postings(), /* removedToo= */ true));
       length = out.length();
     } finally {
       for (Run.Pass pass : passes) {
@@ -97,7 +97,7 @@ public final class Rewrite {
       int number = LEFT_OUT;
       if (!old.isGone(all.doc)) {
         Run.Docs from = parts.get(all.run);
-        int doc = writer.add(from.position, from.record, old.isLive(all.doc));
+        int doc = writer.add(from.position, from.record);
         carried.take(doc, old, all.doc);
         number = old.isLive(all.doc) ? doc : ~doc;
       }

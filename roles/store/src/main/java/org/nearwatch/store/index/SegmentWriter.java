@@ -38,7 +38,7 @@ final class SegmentWriter {
   }
 
   /** Gives the doc's number. */
-  int add(long position, byte[] record, boolean live) throws IOException {
+  int add(long position, byte[] record) throws IOException {
     int latE7 = Records.latE7(record, 0);
     int lonE7 = Records.lonE7(record, 0);
     offsets[docs] = Math.toIntExact(out.length());
@@ -49,7 +49,7 @@ final class SegmentWriter {
       subscribes.set(docs);
     } else if (Records.kind(record, 0) == Records.NOTE) {
       renewals.set(docs);
-    } else if (live) {
+    } else {
       Sphere.unitVector(latE7, lonE7, vector, 0);
       boxes.add(docs, vector, position);
       columns.add(docs, record);

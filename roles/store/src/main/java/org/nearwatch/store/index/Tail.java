@@ -193,10 +193,13 @@ final class Tail extends Run {
           }
           int doc = docs.next();
           double rank = search.rank(vectors, 3 * doc);
-          if (search.wants(rank) && states.isLive(doc) && search.wants(rank, positions[doc])) {
+          if (search.wants(rank)
+              && search.wants(states, doc)
+              && search.wants(rank, positions[doc], states.isLive(doc))) {
             search.judge(
                 rank,
                 positions[doc],
+                states.isLive(doc),
                 record(records, offsets, doc),
                 NearestSearch.HEAP_RECORD_EFFORT);
           }

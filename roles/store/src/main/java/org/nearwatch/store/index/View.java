@@ -12,11 +12,13 @@ import java.util.List;
 public final class View implements AutoCloseable {
   final int shard;
   final List<Run> runs;
+  final RecentRemoves removes;
 
   /** The position of the latest record. */
   final long end;
 
-  View(int shard, List<Run> runs) {
+  View(int shard, List<Run> runs, RecentRemoves removes) {
+    this.removes = removes;
     this.shard = shard;
     this.runs = List.copyOf(runs);
     end = runs.stream().mapToLong(Run::lastPosition).max().orElse(0);

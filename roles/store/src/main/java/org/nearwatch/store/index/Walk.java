@@ -194,7 +194,7 @@ final class Walk implements Run.Probe {
       var _ = search.mayLookAtAnother();
       double rank = search.leastRank(segment.boxes, segment.boxes.leafOf(doc));
       if (!search.wants(rank)
-          || !segment.states.isLive(doc)
+          || !search.wants(segment.states, doc)
           || !Objects.requireNonNull(sieve).mayPass(doc)) {
         return;
       }
@@ -222,10 +222,12 @@ final class Walk implements Run.Probe {
       int lonE7 = in.readInt();
       long position = in.readLong();
       double rank = position > search.after() ? search.rank(latE7, lonE7) : Double.NaN;
+      boolean isLive = segment.states.isLive(doc);
       if (mayWait && !leads.isEmpty() && rank > leastRank(leads.firstLong())) {
         note(rank, PLACED, doc);
-      } else if (search.wants(rank, position)) {
-        search.judge(rank, position, segment.record(in, in, doc), NearestSearch.FILE_RECORD_EFFORT);
+      } else if (search.wants(rank, position, isLive)) {
+        search.judge(
+            rank, position, isLive, segment.record(in, in, doc), NearestSearch.FILE_RECORD_EFFORT);
       }
     }
   }

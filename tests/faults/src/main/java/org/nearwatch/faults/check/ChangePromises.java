@@ -111,9 +111,8 @@ final class ChangePromises {
   /** A retried unsubscribe may stand anywhere after what was seen when it was first sent. */
   private void requireAdded(String id, long position) {
     Long endingNanos = truth.unsubscribeSentNanos.get(id);
-    if (truth.knows(id)
-        && !truth.mayBeFilling(id, position)
-        && (endingNanos == null || position <= truth.seenBefore(endingNanos))) {
+    if (truth.knows(id) && (endingNanos == null || position <= truth.seenBefore(endingNanos))) {
+
       Set<Long> sent = added.getOrDefault(id, Set.of());
       List<Known> held = truth.result(id, stream.after());
       verdict.expect(

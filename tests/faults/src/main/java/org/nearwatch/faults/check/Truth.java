@@ -32,7 +32,6 @@ final class Truth {
   /** Where each post that has left was removed, by its position. */
   private final Map<Long, Long> removedAt = new HashMap<>();
 
-  private final Map<String, Long> firstShown = new HashMap<>();
   private final Map<String, Long> endedBy = new HashMap<>();
   private final NavigableMap<Long, Long> highestSeen = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
   private final Map<String, Changes> changes = new ConcurrentHashMap<>();
@@ -59,7 +58,7 @@ final class Truth {
     Stream.concat(events(), history.changes.stream().flatMap(stream -> stream.events().stream()))
         .forEach(event -> seen(event.atNanos(), event.position()));
     history.removals.forEach(removal -> removedAt.putIfAbsent(removal.post(), removal.position()));
-    history.reads.forEach(read -> firstShown.merge(read.id(), read.result().position(), Math::min));
+
     stored = posts(firstAcks.keySet().stream());
     perhapsStored =
         posts(
@@ -127,11 +126,6 @@ final class Truth {
   /** The first position after this one at which the result is another, or is no more. */
   long nextChange(String id, long position) {
     return changes(id).nextAfter(position, endedBy(id));
-  }
-
-  /** Whether its first result may still have been waiting for the store at a position. */
-  boolean mayBeFilling(String id, long position) {
-    return subscribe(id).existing() && position < firstShown.getOrDefault(id, Long.MAX_VALUE);
   }
 
   Known known(ClientWrite.Post post, long position) {

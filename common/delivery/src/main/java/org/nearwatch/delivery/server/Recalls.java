@@ -1,0 +1,155 @@
+package org.nearwatch.delivery.server;
+
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.record.Tick;
+import org.nearwatch.delivery.DeliveryProtocol;
+import org.nearwatch.delivery.Hindsight;
+import org.nearwatch.engine.DatedResult;
+import org.nearwatch.engine.Retrospect;
+import org.nearwatch.engine.SubscriptionView;
+
+/**
+ * Gets from {@link Hindsight} what one copy's watches need and its engine cannot tell.
+ *
+ * <p>At every round tick it recalls the results that wait for fills or bodies, so that a stream
+ * knows all of its results there however their waits overlap. And where a wait or a rebuild has
+ * hidden the dates of a result that a reader resumes with, it recalls those. A watch is sent its
+ * recalls in order, before anything newer.
+ */
+final class Recalls {
+  /** A stream whose progress is overdue comes to stand at the multiples of this. */
+  private static final int ROUND_TICKS = Tick.LONGEST_STRIDE / 2;
+
+  /** No stream stands at a cut for longer. */
+  private static final long PATIENCE_MILLIS = 1300;
+
+  /** A result as of the end of a tick. */
+  static final class Recall {
+    final long tick;
+    final long position;
+
+    /** Null until it has come. */
+    @Nullable DatedResult result;
+
+    private Recall(ServedCopy copy) {
+      tick = copy.tick;
+      position = copy.position;
+    }
+  }
+
+  private final Loop loop;
+  private final Hindsight hindsight;
+
+  /** The watches that have not had their present result since they began to wait. */
+  private final Map<Request, ArrayDeque<Recall>> waiting = new LinkedHashMap<>();
+
+  Recalls(Loop loop, Hindsight hindsight) {
+    this.loop = loop;
+    this.hindsight = hindsight;
+  }
+
+  /** The watch waits for a fill, a body or a recall. */
+  void add(Request watch) {
+    if (!waiting.containsKey(watch)) {
+      waiting.put(watch, new ArrayDeque<>(1));
+      recallIfDue(watch);
+    }
+  }
+
+  void forget(Request watch) {
+    if (!waiting.isEmpty()) {
+      waiting.remove(watch);
+    }
+  }
+
+  /** The copy has come to a tick, and has yet to tell its watches. */
+  void stepped(long tick) {
+    if (isRound(tick)) {
+      waiting.keySet().forEach(this::recallIfDue);
+    }
+  }
+
+  private static boolean isRound(long tick) {
+    return tick > 0 && tick % ROUND_TICKS == 0;
+  }
+
+  /** The wait of a watch that has its stream to itself overlaps no other. */
+  private void recallIfDue(Request watch) {
+    SubscriptionView view =
+        isRound(watch.copy.tick) && watch.width > 1
+            ? watch.copy.engine.view(watch.subscription)
+            : null;
+    if (view == null || !view.hasSpares()) {
+      return;
+    }
+    dateIfUnseen(watch, view);
+    if (!view.isShort() || hindsight.isPrompt()) {
+      Recall recall = begin(watch);
+      loop.schedule(PATIENCE_MILLIS, () -> end(watch, recall));
+      if (view.isShort()) {
+        ask(watch, recall, view);
+      } else {
+        recall.result = view.result();
+      }
+    }
+  }
+
+  /** Recalls a whole result, once, if its reader may have held what its dates call news. */
+  void dateIfUnseen(Request watch, SubscriptionView view) {
+    if (watch.has(DeliveryProtocol.UNSEEN) && !view.isShort()) {
+      watch.flags &= ~DeliveryProtocol.UNSEEN;
+      if (view.lostAt() > watch.known && mayHaveWaited(view, watch.known)) {
+        ask(watch, begin(watch), view);
+      }
+    }
+  }
+
+  /** A fill that found nothing has left no match to tell of it. */
+  private static boolean mayHaveWaited(SubscriptionView view, long known) {
+    return view.filled() < view.k()
+        || view.result().matches().stream()
+            .anyMatch(match -> match.waited() && match.post() <= known && match.entered() > known);
+  }
+
+  private Recall begin(Request watch) {
+    Recall recall = new Recall(watch.copy);
+    waiting.computeIfAbsent(watch, _ -> new ArrayDeque<>(1)).add(recall);
+    return recall;
+  }
+
+  private void ask(Request watch, Recall recall, SubscriptionView view) {
+    hindsight.recall(
+        new Retrospect(
+            watch.subscription,
+            watch.copy.engine.subscribeOf(watch.subscription),
+            watch.known == 0 ? recall.position : watch.known,
+            recall.position,
+            view.result()),
+        result -> {
+          recall.result = result;
+          if (result == null) {
+            end(watch, recall);
+          } else if (recall.equals(next(watch))) {
+            watch.copy.relieve(watch);
+          }
+        });
+  }
+
+  /** What the watch is to be sent before its present result. */
+  @Nullable Recall next(Request watch) {
+    ArrayDeque<Recall> recalls = waiting.isEmpty() ? null : waiting.get(watch);
+    return recalls == null ? null : recalls.peek();
+  }
+
+  /** It has been sent, or never will be. */
+  void end(Request watch, Recall recall) {
+    ArrayDeque<Recall> recalls = waiting.get(watch);
+    if (recalls != null && recalls.remove(recall)) {
+      watch.copy.relieve(watch);
+    }
+  }
+}

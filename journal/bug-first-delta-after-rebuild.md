@@ -1,0 +1,16 @@
+# After a rebuild, a first delta repeated matches that the reader had held all along
+
+**Found by** a tester's checker of client histories, with both holders of a group wiped.
+
+**Cause.** A rebuilt group dates every match at its fill. A gateway that has seen the reader's result drops what that has, but after a resume it has seen none.
+
+It was first judged impossible, since the dates are lost with the group. But they follow from the posts and their removes, which the store has.
+
+**Fix.** The gateway flags a watch whose result it has not seen. If a wait has hidden that result's dates, the matcher [asks the store](a-store-with-a-past.md) for the nearer posts that have left since `known_at`.
+A match has stayed if fewer than k nearer ones were live at every moment. The result as of `known_at` would not do: the reader may hold a later one, from which the match had been pushed out.
+A gateway also now asks a new copy from the last position that it knows to be exact, and not from the reader's `known_at`.
+
+**Test.** `RebuildsTest.aFirstDeltaAfterARebuildLeavesOutAMatchThatNeverLeft`, which was a known bug, and `RetrospectTest`.
+
+**Still open.** If `known_at` is from before the store's past, which is about a minute, the matches are repeated. Whether one was ever pushed out then rests on posts that are erased, and to leave it out might leave the reader
+without it. That cannot be fixed on the server. `RebuildsTest.soItDoesIfTheStoreHasForgottenThatTime` shows it.

@@ -1,0 +1,148 @@
+package org.nearwatch.matcher.refill;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.record.Reach;
+import org.nearwatch.delivery.Hindsight;
+import org.nearwatch.engine.DatedResult;
+import org.nearwatch.engine.Retrospect;
+import org.nearwatch.storage.PastAnswer;
+import org.nearwatch.storage.PastQuestion;
+import org.nearwatch.storage.Question;
+import org.nearwatch.storage.StoreClient;
+import org.nearwatch.storage.StoreProtocol;
+import org.nearwatch.storage.StoredMatch;
+
+/**
+ * Asks the store what results were during their waits. Equal questions share an answer. Once a call
+ * has gone unanswered, all fail at once, until a probe is answered. Confined to the loop.
+ */
+public final class StorePast implements Hindsight {
+  /** Fewer than fills may have, since only those end a wait. */
+  private static final int MOST_CALLS = 4;
+
+  private static final int MOST_QUEUED = 2048;
+
+  /** A stream stands still for an answer, and must keep within the 2 s. */
+  private static final long PROMPT_MILLIS = 500;
+
+  private record Subject(long subscription, long from, long to) {}
+
+  private record Asked(
+      Retrospect question, long atMillis, List<Consumer<@Nullable DatedResult>> askers) {
+    void answer(@Nullable DatedResult result) {
+      askers.forEach(asker -> asker.accept(result));
+    }
+  }
+
+  private final Loop loop;
+  private final StoreClient store;
+  private final BooleanSupplier backlog;
+  private final SequencedMap<Subject, Asked> queued = new LinkedHashMap<>();
+  private int calls;
+  private boolean isDown;
+
+  public StorePast(Loop loop, StoreClient store, BooleanSupplier backlog) {
+    this.loop = loop;
+    this.store = store;
+    this.backlog = backlog;
+  }
+
+  @Override
+  public void recall(Retrospect question, Consumer<@Nullable DatedResult> done) {
+    if (queued.isEmpty()) {
+      loop.execute(this::advance);
+    }
+    queued
+        .computeIfAbsent(
+            new Subject(question.subscription(), question.from(), question.to()),
+            _ -> new Asked(question, loop.nowMillis(), new ArrayList<>(1)))
+        .askers()
+        .add(done);
+  }
+
+  @Override
+  public boolean isPrompt() {
+    return !isDown
+        && queued.size() < MOST_QUEUED
+        && (queued.isEmpty()
+            || loop.nowMillis() - queued.firstEntry().getValue().atMillis() < PROMPT_MILLIS);
+  }
+
+  @Override
+  public boolean hasBacklog() {
+    return backlog.getAsBoolean();
+  }
+
+  private void advance() {
+    while (isDown && !queued.isEmpty()) {
+      queued.pollFirstEntry().getValue().answer(null);
+    }
+    while (calls < MOST_CALLS && !queued.isEmpty()) {
+      List<Asked> some = new ArrayList<>();
+      while (some.size() < StoreProtocol.MAX_ITEMS && !queued.isEmpty()) {
+        some.add(queued.pollFirstEntry().getValue());
+      }
+      call(some.stream().map(each -> toStore(each.question())).toList(), some);
+    }
+  }
+
+  /** Nobody waits for the answer to a probe. */
+  private void call(List<PastQuestion> questions, List<Asked> waiting) {
+    calls++;
+    store.past(
+        questions,
+        new StoreClient.Reply<>() {
+          @Override
+          public void onAnswer(List<Optional<PastAnswer>> answers, long position) {
+            calls--;
+            isDown = false;
+            for (int i = 0; i < waiting.size(); i++) {
+              Asked asked = waiting.get(i);
+              asked.answer(
+                  answers
+                      .get(i)
+                      .map(past -> resolve(asked.question(), past))
+                      .filter(asked.question()::agreesWith)
+                      .orElse(null));
+            }
+            advance();
+          }
+
+          @Override
+          public void onUnavailable(int shard) {
+            isDown = true;
+            if (--calls == 0) {
+              call(List.of(), List.of());
+            }
+            waiting.forEach(each -> each.answer(null));
+            advance();
+          }
+        });
+  }
+
+  private static PastQuestion toStore(Retrospect asked) {
+    Reach all = Reach.through(Double.POSITIVE_INFINITY);
+    return new PastQuestion(
+        new Question(asked.subscribe(), asked.after(), all, asked.k()), asked.from(), asked.to());
+  }
+
+  private static DatedResult resolve(Retrospect asked, PastAnswer past) {
+    Stream<Retrospect.Life> live = past.live().stream().map(each -> life(each, Long.MAX_VALUE));
+    Stream<Retrospect.Life> removed =
+        past.removed().stream().map(each -> life(each.match(), each.at()));
+    return asked.resolve(Stream.concat(live, removed).toList(), past.isWhole());
+  }
+
+  private static Retrospect.Life life(StoredMatch match, long removedAt) {
+    return new Retrospect.Life(match.position(), match.rank(), match.shard(), removedAt);
+  }
+}
