@@ -13,6 +13,9 @@ import org.nearwatch.core.wire.WireWriter;
  * A write that rests on what the store said. The log takes it only if that is still true, and then
  * puts its removes, its post and a note into one tick.
  *
+ * <p>A <em>repost</em> is the same for a {@code POST}, whose id may be live. It has no note: its post
+ * comes first, holds the retry key, and is answered for like any other.
+ *
  * <pre>
  *   kind  leads:1  readAt  whether it has an id  [idKey:8 idCheck:8]  kept  count  remove ...  post
  *   [renewal]
@@ -36,7 +39,7 @@ public record Edit(
     List<byte[]> removes,
     byte @Nullable [] post,
     byte @Nullable [] renewal) {
-  /** The format level from which an edit may go on past its post. */
+  /** The format level from which there are renewals and reposts. */
   public static final int LEVEL = 2;
 
   /** A position that no feed reaches. */
@@ -76,11 +79,20 @@ public record Edit(
 
   /** Whether a record is an edit that leads. */
   public static boolean leads(byte[] data, int at) {
-    return data[at] == Records.EDIT && data[at + 1] != 0;
+    return is(data, at) && data[at + 1] != 0;
+  }
+
+  static boolean is(byte[] data, int at) {
+    return data[at] == Records.EDIT || data[at] == Records.REPOST;
   }
 
   public byte[] toRecord() {
-    WireWriter out = new WireWriter().u8(Records.EDIT).bool(leads).varint(readAt).bool(id != null);
+    return toRecord(Records.EDIT);
+  }
+
+  byte[] toRecord(byte kind) {
+    WireWriter out = new WireWriter(64 + (post == null ? 0 : post.length));
+    out.u8(kind).bool(leads).varint(readAt).bool(id != null);
     if (id != null) {
       out.i64(id.key).i64(id.check);
     }
@@ -103,7 +115,8 @@ public record Edit(
     sound &=
         renewal == null
             || (Renewal.is(renewal, 0, renewal.length) && Renewal.post(renewal, 0) == kept);
-    long last = 0;
+    sound &= data[at] == Records.EDIT || (post.length > 0 && kept == 0);
+ long last = 0;
     for (byte[] remove : removes) {
       Records.check(Records.REMOVE, remove, 0, remove.length);
       long target = Removal.post(remove, 0);
@@ -122,7 +135,7 @@ public record Edit(
   /** Throws {@link MalformedException} unless the bytes are a write that a log may be sent. */
   public static void checkWrite(byte[] data, int at, int length) {
     switch (length == 0 ? 0 : data[at]) {
-      case Records.EDIT -> read(data, at, length);
+      case Records.EDIT, Records.REPOST -> read(data, at, length);
       case Records.CLAIM -> SourceClaim.read(data, at, length);
       case Records.REMOVE, Records.NOTE ->
           throw new MalformedException("only an edit can make a remove or a note");

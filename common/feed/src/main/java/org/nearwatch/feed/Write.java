@@ -30,6 +30,7 @@ public final class Write {
   private @Nullable Write secondAsk;
   private @Nullable Draft draft;
   private @Nullable WriteFence fence;
+ private boolean hasNewId;
 
   /**
    * @param record a post, subscribe, unsubscribe, widen, fill, {@link Edit} or {@link SourceClaim};
@@ -65,7 +66,7 @@ public final class Write {
 
   private static byte[] checked(byte[] record) {
     Edit.checkWrite(record, 0, record.length);
-    int most = record[0] == Records.EDIT ? MAX_EDIT_BYTES : MAX_RECORD_BYTES;
+    int most = Edit.is(record, 0) ? MAX_EDIT_BYTES : MAX_RECORD_BYTES;
     if (record.length > most) {
       throw new IllegalArgumentException(
           "a record may have %d bytes, got %d".formatted(most, record.length));
@@ -95,6 +96,7 @@ public final class Write {
     check = otherCheck;
     digest = write.digest;
     fence = write.fence;
+ hasNewId = write.hasNewId;
   }
 
   /** This write under a fence, if one is given and it has none of its own. */
@@ -140,6 +142,24 @@ public final class Write {
     return draft;
   }
 
+  /** This post, whose id was made just now, so that no other can have it. */
+  public Write withNewId() {
+    var made = new Write(this, record, check);
+    made.hasNewId = true;
+    return made;
+  }
+
+  /** What a post asks for if its id may be live, and otherwise null. It needs no lookup. */
+  public @Nullable Draft draftOfPost() {
+    if (hasNewId || Records.kind(record, 0) != Records.POST) {
+      return null;
+    }
+    byte[] id = Records.id(record, 0, record.length);
+    return id.length == 0
+        ? null
+        : new Draft(id, keyed ? new Edit.Name(key, check) : nameOf(Records.POST, id), record);
+  }
+
   /** The record that it would add to the feed: a draft's post if it has one, or else its own. */
   public byte[] subject() {
     return (draft == null || draft.post == null) ? record : draft.post;
@@ -162,9 +182,10 @@ public final class Write {
     return other;
   }
 
-  /** This draft, as the edit that its lookup gave. */
+  /** This draft or post, as the edit that its lookup gave. */
   public Write as(Edit edit) {
-    return new Write(this, checked(edit.toRecord()), check);
+    byte kind = Records.kind(record, 0) == Records.POST ? Records.REPOST : Records.EDIT;
+ return new Write(this, checked(edit.toRecord(kind)), check);
   }
 
   /** What to send after a conflict before believing it, if anything. */

@@ -1,5 +1,7 @@
 package org.nearwatch.gateway;
 
+import org.nearwatch.core.plan.Plan;
+import java.util.function.Supplier;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.ByteBuffer;
@@ -37,6 +39,9 @@ import org.nearwatch.storage.Stored;
  * Carries out puts and withdrawals. It asks the store what is live under each id, and sends the log
  * an {@link Edit}. If another write got in between, the log stores neither that edit nor what
  * follows it, and both steps are taken again from there. So a batch keeps its order.
+ *
+ * <p>A post with its sender's id is looked up too, so that it never shows beside an older one. If
+ * its shard is silent it goes without, and the store removes the older one later.
  */
 final class Editor {
   /*
@@ -71,7 +76,8 @@ final class Editor {
   private final Store store;
   private final ToIntFunction<byte[]> shardOf;
   private final LongSupplier feedEnd;
-  private final IntSupplier level;
+  private final Supplier<Plan> plan;
+ private final SilentShards silent;
   private final LongPredicate mayBeAbandoned;
   private long racesLost;
   private long heldBytes;
@@ -84,13 +90,14 @@ final class Editor {
       Store store,
       ToIntFunction<byte[]> shardOf,
       LongSupplier feedEnd,
-      IntSupplier level,
+      Supplier<Plan> plan,
       LongPredicate mayBeAbandoned) {
     this.loop = loop;
     this.store = store;
     this.shardOf = shardOf;
     this.feedEnd = feedEnd;
-    this.level = level;
+    this.plan = plan;
+ silent = new SilentShards(store);
     this.mayBeAbandoned = mayBeAbandoned;
   }
 
@@ -109,11 +116,20 @@ final class Editor {
       BooleanSupplier isAwaited,
       FairShare.Log log,
       Consumer<List<Outcome>> done) {
-    if (writes.stream().allMatch(write -> write.draft() == null)) {
+    if (writes.stream().allMatch(write -> draftOf(write) == null)) {
       log.append(writes, done);
     } else {
       new Job(writes, beganMillis, isAwaited, log, done).startRun();
     }
+  }
+
+  /** Null unless the write is to be looked up. */
+  private Write.@Nullable Draft draftOf(Write write) {
+    if (write.draft() != null || !plan.get().hasStore() || plan.get().level() < Edit.LEVEL) {
+      return write.draft();
+    }
+    Write.Draft post = write.draftOfPost();
+    return (post == null || silent.has(shardOf.applyAsInt(post.id()))) ? null : post;
   }
 
   /** How long a long run waits. */
@@ -132,15 +148,23 @@ final class Editor {
       Stored kept = live.getFirst();
       long expiry = PostFacts.expiresAtMillis(post, 0);
       boolean renews =
-          level.getAsInt() >= Edit.LEVEL && expiry > PostFacts.expiresAtMillis(kept.record(), 0);
+          plan.get().level() >= Edit.LEVEL && expiry > PostFacts.expiresAtMillis(kept.record(), 0);
       byte[] renewal = renews ? Renewal.of(kept.position(), draft.id(), expiry) : null;
       return new Edit(readAt, draft.name(), leads, kept.position(), List.of(), null, renewal);
     }
     var reason = post == null ? Removal.Reason.WITHDRAWN : Removal.Reason.REPLACED;
+    post = (post == null || live.isEmpty()) ? post : PostFacts.replacing(post);
+    return new Edit(readAt, draft.name(), leads, 0, removes(live, reason), post);
+  }
+
+  private static Edit repost(Write.Draft draft, List<Stored> live, long readAt, boolean leads) {
+    return new Edit(readAt, draft.name(), leads, 0, removes(live, Removal.Reason.REPLACED), draft.post());
+  }
+
+  private static List<byte[]> removes(List<Stored> live, Removal.Reason reason) {
     List<byte[]> removes = new ArrayList<>(live.size());
     live.forEach(old -> removes.add(Removal.of(old.position(), old.record(), reason)));
-    post = (post == null || live.isEmpty()) ? post : PostFacts.replacing(post);
-    return new Edit(readAt, draft.name(), leads, 0, removes, post);
+    return removes;
   }
 
   /** One batch. Each run takes it from the first write without an outcome to an id that repeats. */
@@ -152,7 +176,9 @@ final class Editor {
     private final Consumer<List<Outcome>> done;
     private final List<Outcome> outcomes = new ArrayList<>();
     private List<Write> run = List.of();
-    private final Map<Integer, LifeEnd> lifeEnds = new HashMap<>();
+    private final List<Write.@Nullable Draft> drafts = new ArrayList<>();
+ private boolean hasLostRace;
+ private final Map<Integer, LifeEnd> lifeEnds = new HashMap<>();
     private int openLookups;
     private long runBytes;
 
@@ -177,12 +203,17 @@ final class Editor {
     void startRun() {
       Set<ByteBuffer> ids = new HashSet<>();
       run = new ArrayList<>();
+ drafts.clear();
+ int lookups = 0;
       for (Write write : writes.subList(outcomes.size(), writes.size())) {
-        Write.Draft draft = write.draft();
-        if (draft != null && (ids.size() == RUN_LOOKUPS || !ids.add(ByteBuffer.wrap(draft.id())))) {
+        Write.Draft draft = draftOf(write);
+        if (draft != null && (lookups++ == RUN_LOOKUPS || ids.contains(ByteBuffer.wrap(draft.id())))) {
           break;
+        } else if (draft != null && write.draft() != null) {
+          ids.add(ByteBuffer.wrap(draft.id()));
         }
         run.add(write);
+        drafts.add(draft);
       }
       sendable = run.size();
       obstacle = null;
@@ -197,7 +228,7 @@ final class Editor {
     private void lookUpAll() {
       Map<Integer, IntList> byShard = new LinkedHashMap<>();
       for (int i = 0; i < run.size(); i++) {
-        Write.Draft draft = run.get(i).draft();
+        Write.Draft draft = drafts.get(i);
         if (draft != null) {
           byShard.computeIfAbsent(shardOf.applyAsInt(draft.id()), _ -> new IntArrayList()).add(i);
         }
@@ -209,14 +240,25 @@ final class Editor {
     }
 
     private Write.Draft draft(int index) {
-      return Objects.requireNonNull(run.get(index).draft());
+      return Objects.requireNonNull(drafts.get(index));
+    }
+
+    private boolean isPost(int index) {
+      return run.get(index).draft() == null;
+    }
+
+    /**
+     * A post's id is nearly always new, and the log finds a recent write to it by its key. So posts
+     * do not wait for a copy that is a little behind.
+     */
+    private long leastPosition(IntList indexes) {
+      return (!hasLostRace && indexes.intStream().allMatch(each -> isPost(each) && run.get(each).isKeyed())) ? 0 : feedEnd.getAsLong();
     }
 
     private void lookUp(IntList indexes, int mostBytes, boolean hasFirst) {
       List<byte[]> ids = indexes.intStream().mapToObj(index -> draft(index).id()).toList();
       store.lookUp(
-          new Lookup(ids, mostBytes, hasFirst),
-          feedEnd.getAsLong(),
+          new Lookup(ids, mostBytes, hasFirst), leastPosition(indexes),
           new StoreClient.Reply<>() {
             @Override
             public void onAnswer(List<List<Stored>> found, long readAt) {
@@ -231,7 +273,8 @@ final class Editor {
 
             @Override
             public void onUnavailable(int shard) {
-              stopAt(indexes.getInt(0), noCopyOf(shard));
+              silent.add(shard, ids.getFirst());
+ indexes.intStream().filter(index -> !isPost(index)).findFirst().ifPresent(index -> stopAt(index, noCopyOf(shard)));
               looked();
             }
           });
@@ -241,6 +284,8 @@ final class Editor {
       if (Stored.bytes(live) > Write.MAX_EDIT_BYTES - 2 * Write.MAX_RECORD_BYTES) {
         stopAt(
             index, "the id has " + live.size() + " long posts, of which the older are about to go");
+      } else if (isPost(index)) {
+        hold(index, repost(draft(index), live, readAt, index < run.size() - 1), first);
       } else {
         Edit edit = edit(draft(index), live, readAt, index < run.size() - 1);
         lifeEnds.put(outcomes.size() + index, LifeEnd.of(draft(index), edit, live));
@@ -294,6 +339,7 @@ final class Editor {
           answers.stream().takeWhile(each -> each.status() != Status.STALE).toList();
       boolean lostRace = settled.size() < answers.size();
       racesLost += lostRace ? 1 : 0;
+ hasLostRace |= lostRace;
       outcomes.addAll(settled);
       Outcome stop = settled.stream().filter(Outcome::stopsLaterWrites).findAny().orElse(null);
       if (stop != null) {

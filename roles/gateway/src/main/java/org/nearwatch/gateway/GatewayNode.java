@@ -149,7 +149,7 @@ public final class GatewayNode implements Node {
             store::lookUp,
             store::shardOf,
             writer::position,
-            () -> plans.plan().level(),
+            plans::plan,
             writer::mayBeAbandoned);
     plans.relayWhile(roster::isCutOff);
     pages = new FeedPages(env, cluster.logAddresses(), writer);

@@ -1,5 +1,6 @@
 package org.nearwatch.gateway;
 
+import org.nearwatch.core.plan.Plan;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -52,14 +53,15 @@ class EditorTest {
   private final Map<Long, byte[]> live = new TreeMap<>();
   private long end;
   private int mostLive;
-  private int level = FormatLevel.FIRST;
+  private Plan plan = Plan.EMPTY;
   private long lifeEndMillis;
   private String unreachableId = "";
 
   EditorTest() {
     log.witness(
-        (tick, _) ->
-            tick.forEach(
+        (tick, next) -> {
+ plan = next;
+ tick.forEach(
                 (position, data, at, length) -> {
                   if (Records.kind(data, at) == Records.POST) {
                     live.put(position, Arrays.copyOfRange(data, at, at + length));
@@ -71,8 +73,8 @@ class EditorTest {
                         (_, post) -> PostFacts.expiring(post, Renewal.expiresAtMillis(data, at)));
                   }
                   mostLive = Math.max(mostLive, live.size());
-                  end = position;
-                }));
+                  end = position; });
+});
     log.awaitReady();
     log.propose(Samples.firstPlanWithStore());
   }
@@ -136,6 +138,47 @@ class EditorTest {
     lifeEndMillis = 0;
     assertThat(gateway.run(put("a", "one"))).containsExactly(receipt.formatted(""));
     assertThat(PostFacts.expiresAtMillis(live.get(3L), 0)).isEqualTo(PostFacts.NEVER);
+  }
+
+  @Test
+  void aPostTakesTheLivePostsPlaceAndIsAnsweredLikeAnyOther() {
+    raiseLevel();
+    var gateway = new Gateway(1);
+
+    assertThat(gateway.run(put("a", "one"), post("a"), post("a"), post("b")))
+        .containsExactly("{'id':'a','position':3}", "{'id':'a','position':5}", "{'id':'a','position':5,'duplicate':true}", "{'id':'b','position':7}");
+    assertThat(live).containsOnlyKeys(5L, 7L);
+  }
+
+  @Test
+  void aPostThatRacesAPutLeavesOnePost() {
+    raiseLevel();
+    List<Gateway> gateways = List.of(new Gateway(1), new Gateway(2));
+    for (int race = 0; race < 20; race++) {
+      List<String> answers = new ArrayList<>();
+      gateways.getFirst().send(answers, put("p" + race, "one"));
+      gateways.getLast().send(answers, post("p" + race));
+      world.await("both answers", 10_000, () -> answers.size() == 2);
+    }
+
+    assertThat(live).hasSize(20);
+    assertThat(gateways).allMatch(each -> each.editor.racesLost() > 0);
+  }
+
+  @Test
+  void postsDoWithoutAShardForJustAsLongAsItIsSilent() {
+    raiseLevel();
+    var gateway = new Gateway(1);
+    gateway.run(put("e", "in the shard of a"));
+    unreachableId = "a";
+    assertThat(gateway.run(post("a"), post("b"), withdraw("a")))
+        .containsExactly("{'id':'a','position':5}", "{'id':'b','position':6}", "503");
+
+    unreachableId = "";
+    world.runFor(100);
+    gateway.run(post("e"));
+
+    assertThat(live).containsOnlyKeys(5L, 6L, 7L);
   }
 
   @Test
@@ -295,8 +338,8 @@ class EditorTest {
   }
 
   private void raiseLevel() {
-    level = Edit.LEVEL;
-    log.propose(new PlanChange(1, List.of(new Step.SetLevel(level))));
+    
+    log.propose(new PlanChange(1, List.of(new Step.SetLevel(Edit.LEVEL))));
   }
 
   private static String post(String id) {
@@ -330,9 +373,9 @@ class EditorTest {
           new Editor(
               env.loop(),
               this::lookUp,
-              id -> Arrays.hashCode(id) & 3,
+              this::shardOf,
               writer::position,
-              () -> level,
+              () -> plan,
               writer::mayBeAbandoned);
     }
 
@@ -346,10 +389,14 @@ class EditorTest {
           lookup.ids().stream().anyMatch(id -> new String(id, UTF_8).equals(unreachableId));
       env.loop()
           .schedule(
-              10, silent ? () -> reply.onUnavailable(0) : () -> reply.onAnswer(found, readAt));
+              10, silent ? () -> reply.onUnavailable(shardOf(lookup.ids().getFirst())) : () -> reply.onAnswer(found, readAt));
     }
 
-    private List<Stored> postsOf(byte[] id) {
+    private int shardOf(byte[] id) {
+ return Arrays.hashCode(id) & 3;
+ }
+
+ private List<Stored> postsOf(byte[] id) {
       return live.entrySet().stream()
           .filter(each -> Arrays.equals(Records.id(each.getValue(), 0, each.getValue().length), id))
           .map(each -> new Stored(each.getKey(), each.getValue()))

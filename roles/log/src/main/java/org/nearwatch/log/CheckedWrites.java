@@ -78,7 +78,7 @@ final class CheckedWrites {
   /** Whether a write brings a post or a subscription. Others end one, or keep results whole. */
   private static boolean brings(byte[] data, int at, int length) {
     return switch (Records.kind(data, at)) {
-      case Records.POST, Records.SUBSCRIBE -> true;
+      case Records.POST, Records.REPOST, Records.SUBSCRIBE -> true;
       case Records.EDIT -> Edit.read(data, at, length).post() != null;
       default -> false;
     };

@@ -1,5 +1,6 @@
 package org.nearwatch.log;
 
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -65,10 +66,10 @@ final class FeedState {
   private final List<Leap> leaps = new ArrayList<>();
 
   /**
-   * If the present write's post came expired, its remove. No other write may come between, since an
+   * Those that follow the present write's post: its own if it came expired, and then those of older posts with its id. No other write may come between, since an
    * event can have that write's position.
    */
-  private byte @Nullable [] overdueRemove;
+  private final List<byte[]> trailingRemoves = new ArrayList<>();
 
   private LogPoint applied = LogPoint.NONE;
   private long position;
@@ -356,10 +357,8 @@ final class FeedState {
           verdicts.bool(recent.changed(found)).varint(positionOfPost(recent.old(found)));
         }
       }
-      if (overdueRemove != null) {
-        storeRemove(overdueRemove);
-        overdueRemove = null;
-      }
+      trailingRemoves.forEach(this::storeRemove);
+ trailingRemoves.clear();
     }
   }
 
@@ -438,7 +437,8 @@ final class FeedState {
       case Records.POST -> storedIf(storePost(key, check, digest, data, at, length));
       case Records.PLAN -> storedIf(storePlan(key, check, data, at, length, effects));
       case Records.EDIT -> storeEdit(key, check, digest, Edit.read(data, at, length));
-      case Records.CLAIM -> storeClaim(key, check, digest, SourceClaim.read(data, at, length));
+      case Records.REPOST -> storeRepost(key, check, digest, Edit.read(data, at, length));
+ case Records.CLAIM -> storeClaim(key, check, digest, SourceClaim.read(data, at, length));
       case Records.WIDEN, Records.FILL -> storeRefill(key, check, data, at, length);
       default -> storedIf(storeStamped(key, check, digest, data, at, length, closed));
     };
@@ -465,8 +465,7 @@ final class FeedState {
       return Verdict.REJECTED;
     }
     long read = ordinalOfRead(edit.readAt());
-    Edit.Name id = edit.id();
-    if (!recent.reachBackTo(read) || (id != null && recent.overtook(edit, id, read))) {
+    if (recent.isStale(edit, read)) {
       return Verdict.STALE;
     }
     byte[] renewal = edit.renewal();
@@ -475,12 +474,25 @@ final class FeedState {
     }
     long before = ordinal;
     recent.stillDue(edit.removes(), read).forEach(this::storeRemove);
-    byte[] post = edit.post();
+    Edit.Name id = edit.id();
+ byte[] post = edit.post();
     if (id != null && post != null) {
       storePost(RecentWrites.keyOfPut(id), id.check(), 0, post, 0, post.length);
     }
     long answer = RecentWrites.answer(ordinal + 1, ordinal > before, numberOfPost(edit.old()));
     append(key, check, digest, (int) (answer >>> Short.SIZE), (char) answer, Records.note(), 0, 1);
+    return Verdict.STORED;
+  }
+
+  private Verdict storeRepost(long key, long check, long digest, Edit edit) {
+    if (!plan.hasStore()) {
+      return Verdict.REJECTED;
+    } else if (recent.isStale(edit, ordinalOfRead(edit.readAt()))) {
+      return Verdict.STALE;
+    }
+    byte[] post = Objects.requireNonNull(edit.post());
+    storePost(key, check, digest, post, 0, post.length);
+    trailingRemoves.addAll(edit.removes());
     return Verdict.STORED;
   }
 
@@ -546,7 +558,7 @@ final class FeedState {
     append(key, check, digest, 0, 0, data, at, length);
     if (PostFacts.isOverdue(data, at)) {
       byte[] post = Arrays.copyOfRange(data, at, at + length);
-      overdueRemove = Removal.of(position, post, Removal.Reason.EXPIRED);
+      trailingRemoves.add(Removal.of(position, post, Removal.Reason.EXPIRED));
     }
     return true;
   }

@@ -60,7 +60,12 @@ final class RecentWrites {
   }
 
   /** Whether the id's live posts may no longer be those that the edit names. */
-  boolean overtook(Edit edit, Edit.Name id, long afterOrdinal) {
+  boolean isStale(Edit edit, long readOrdinal) {
+    Edit.Name id = edit.id();
+    return !reachBackTo(readOrdinal) || (id != null && overtook(edit, id, readOrdinal));
+  }
+
+  private boolean overtook(Edit edit, Edit.Name id, long afterOrdinal) {
     return keys.find(id.key(), id.check(), afterOrdinal) != RetryKeys.ABSENT
         || keys.find(keyOfPut(id), id.check(), afterOrdinal) != RetryKeys.ABSENT
         || (edit.kept() > 0 && changed(edit.kept(), afterOrdinal))

@@ -64,18 +64,26 @@ class ExpiredPostsTest {
   }
 
   @Test
-  @KnownBug(
-      value = "a POST looks nothing up, so only a sweep removes the old post",
-      failsWith = "the versions in the result")
+  
   void aPostThatReusesALiveIdNeverShowsBesideTheOldOne() {
+    assertReusedIdShowsOnce(() -> bazaar.delay(Role.STORE, Role.LOG, 400));
+  }
+
+  @Test
+  @KnownBug(value = "a POST goes without its lookup while its shard is silent", failsWith = "the versions in the result")
+  void norDoesItWhileTheStoreIsDown() {
+    assertReusedIdShowsOnce(() -> cluster.all(Role.STORE).forEach(node -> cluster.machine(node).kill()));
+  }
+
+  private void assertReusedIdShowsOnce(Runnable fault) {
     byte[] two =
         Records.subscribe(
             0, 0, 2, "lamp".getBytes(UTF_8), SubscribeFacts.plain(1, false, 1), new byte[4]);
     Subscription search = bazaar.feed.subscription(bazaar.write(new Write(two, null)));
     bazaar.write(expiring(1, PostFacts.NEVER));
-    bazaar.delay(Role.STORE, Role.LOG, 400);
+    fault.run();
 
-    long again = bazaar.write(expiring(1, PostFacts.NEVER));
+ long again = bazaar.write(expiring(1, PostFacts.NEVER));
 
     assertThat(bazaar.result(search)).as("the versions in the result").containsExactly(again);
   }

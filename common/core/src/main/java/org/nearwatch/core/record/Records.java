@@ -46,6 +46,9 @@ public final class Records {
   /** Only on the way to the log, which makes a note of it. */
   public static final byte CLAIM = 10;
 
+  /** Only on the way to the log, which makes a post and removes of it. */
+  public static final byte REPOST = 11;
+
   public static final int MAX_K = 20;
   public static final int MAX_KEYWORDS = 5;
 

@@ -262,8 +262,8 @@ public final class WriteParser {
     if (text.size() == 0 && keywordCount == 0) {
       throw Problem.invalid("a post must have text or keywords, got neither");
     }
-    if (id.isEmpty()) {
-      var bytes = new byte[MADE_ID_BYTES];
+    boolean makesId = id.isEmpty();
+ if (makesId) { var bytes = new byte[MADE_ID_BYTES];
       random.nextBytes(bytes);
       id = Base64.getUrlEncoder().encodeToString(bytes);
     }
@@ -291,7 +291,8 @@ public final class WriteParser {
         Arrays.equals(stored, folded) && !Records.hasFacts(whole, 0)
             ? whole
             : Records.post(e7(lat), e7(lon), folded, encodeBody(folded));
-    return new Line.Good(kind, id, key, new Write(record, name, sent, plain));
+    var write = new Write(record, name, sent, plain);
+ return new Line.Good(kind, id, key, makesId ? write.withNewId() : write);
   }
 
   private Line.Good draft(Op kind, byte @Nullable [] post, byte[] sent) {
