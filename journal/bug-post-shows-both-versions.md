@@ -1,19 +1,26 @@
-# A `POST` that reuses a live id shows beside the old post (open)
+# A `POST` that reused a live id showed beside the old post
 
-**Found by** a review of the manual, which allows it for 2 s.
+**Found by** a review of the manual, which allowed it for 2 s.
 
-**Cause.** A `POST` looks nothing up. The store notices the second post with that id, and sweeps the first a few ticks later. Results are exact by the feed meanwhile.
+**Cause.** A `POST` looked nothing up. The store noticed the second post with that id, and swept the first a few ticks later.
 
-No fix was built. These were worked through against the code:
-
-| Option | What stands against it |
+| Option | Why it lost |
 |---|---|
 | The log removes the old post | A remove needs that post's place and words, which only the store has |
 | A matcher or a gateway hides the older one | The result is then short, or not exact by the feed |
 | The gateway sends an ordinary edit if a lookup finds a live post | An edit's retry key is on its note, and a `POST`'s on the post, so a retry could get another position. And a `PUT` between the lookup and the post still leaves two |
-| Every `POST` with an id is looked up, and sent as an edit with no note, whose key is on the post | It is sound, and the one to try |
+| **Every `POST` with its sender's id is looked up, and sent as an edit with no note** | Chosen, and the only one built |
 
-The last needs a new kind of edit. Both clients give every post an id, so it puts the store on the path of nearly all posts: each waits for a shard to reach the feed's end, and gets 503 while that is down.
-That should be measured at the customer's rate before it is chosen.
+**Fix.** That edit is a *repost*. The log stores the post under its own retry key, and the removes right behind it. So the feed has the order that it had with the sweep, and answers and causes are as they were.
 
-**Test.** `ExpiredPostsTest.aPostThatReusesALiveIdNeverShowsBesideTheOldOne` is expected to fail.
+Both clients give every post an id, so this puts the store on the path of nearly all posts. Two things keep them from depending on it:
+
+- The lookup takes a live copy's present, however far behind. The log sees from its retry keys whether the id was written since, and only then does the gateway wait for the feed's end.
+- A shard that leaves a lookup unanswered for 3 s counts as silent until it answers again, and its posts go as before.
+
+**What is left.** While a shard is silent, both versions still show. Nobody else knows which ids are live, so the only other answer is 503 to every post with an id. That would turn an outage of the store into one of all posts, which go on today.
+`ExpiredPostsTest.norDoesItWhileTheStoreIsDown` is expected to fail.
+
+**Tests.** `ExpiredPostsTest.aPostThatReusesALiveIdNeverShowsBesideTheOldOne` failed before. `EditorTest` has the race with a put, the retry and the silent shard.
+
+**Cost.** Format level 2. A trip to the store for each request with such posts, and a wait of 3 s for the first ones after a shard has fallen silent.

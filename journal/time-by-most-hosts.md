@@ -18,7 +18,7 @@ Only the last was built, so the others have no numbers.
 With an even number of hosts there are two medians. A removal goes by the earlier and a lifetime by the later, so a tie can only keep a post longer. The store node's own clock must pass an expiry too:
 it costs nothing, since the next holder steps in, and it still protects the stock when most other hosts are fast.
 
-**What it gives up.** The leader had a veto. If most hosts were fast, a store's among them, and the leader happened to be on one of the rest, nothing expired early. Now it does. That cannot be told from one slow host.
+**What it gave up.** The leader had a veto, and with the median a fast majority removed posts. So removals and lifetimes [no longer go by it](bug-fast-majority-expires-posts.md).
 
 ## Reading another node's clock
 
@@ -33,7 +33,8 @@ So a gateway keeps the highest median of its last 20 looks, on its steady clock.
 
 | Use | Goes by |
 |---|---|
-| Expiry, lifetimes, a backup's date, `Nearwatch-Time`, read tokens | Most hosts |
+| Expiry, lifetimes | All hosts but one |
+| A backup's date, `Nearwatch-Time`, read tokens | Most hosts |
 | The time in a log entry, and so leaps and the trimming of old feed | Most hosts, once the leader has heard two |
 | The age of a store's segment | The node's clock; a date in the future counts as old |
 | The age of Raft's segments, and of the feed's | A later one with a true date takes all before it |

@@ -27,3 +27,10 @@ With `require_seen` at 1, a request with a post or a subscribe and no `Nearwatch
 alike from there on, and "every post and subscribe" is the easier rule to follow. A late unsubscribe is harmless, and passes.
 
 **Tests.** `PauseTest.aClusterThatRequiresDatesStoresNoUndatedTry`. The known bug became `anUndatedTryIsANewWriteOnceItsIdIsForgotten`, which asserts both sides of the window.
+`anUndatedTryThatWasHeldPastTheWindowIsNotStoredAgain` is expected to fail.
+
+## With a store
+
+The store knows the live ids, so it was asked whether that escapes the proof. It does not: a post may have been withdrawn and erased, and then nothing may be left of its id. It narrows the harm.
+A late `POST` now [takes its live twin's place](bug-post-shows-both-versions.md), so no result has both, though it alerts again. One that follows a withdrawal or an edit still undoes that.
+Answering 428 to every undated `POST` with an `id`, as to a keyed `PUT`, would stop every program that follows the first example of any release. `require_seen` does that for those who want it.

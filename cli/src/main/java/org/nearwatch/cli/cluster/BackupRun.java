@@ -119,12 +119,14 @@ final class BackupRun {
   }
 
   private void finish(FeedBackup.Extent extent, BackupParts parts) {
-    Clocks.Time time = rosters.roster().clocks().time();
+    Clocks clocks = rosters.roster().clocks();
+    Clocks.Time time = clocks.time();
     if (time == null) {
       goOn("no log node told the time of day");
     } else {
       long takenAt = time.nearestTo(env.loop().wallMillis());
-      long latest = time.isTied() ? time.latestMillis() : takenAt;
+      long bound = clocks.bounds(List.of()).latestMillis();
+      long latest = bound - takenAt > Clocks.TOLERANCE_MILLIS ? bound : takenAt;
       result.complete(new Result(feed, extent, parts, Map.copyOf(snapshots), takenAt, latest));
     }
   }

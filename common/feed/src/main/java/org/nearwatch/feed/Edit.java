@@ -13,8 +13,8 @@ import org.nearwatch.core.wire.WireWriter;
  * A write that rests on what the store said. The log takes it only if that is still true, and then
  * puts its removes, its post and a note into one tick.
  *
- * <p>A <em>repost</em> is the same for a {@code POST}, whose id may be live. It has no note: its post
- * comes first, holds the retry key, and is answered for like any other.
+ * <p>A <em>repost</em> is the same for a {@code POST}, whose id may be live. It has no note: its
+ * post comes first, holds the retry key, and is answered for like any other.
  *
  * <pre>
  *   kind  leads:1  readAt  whether it has an id  [idKey:8 idCheck:8]  kept  count  remove ...  post
@@ -116,7 +116,7 @@ public record Edit(
         renewal == null
             || (Renewal.is(renewal, 0, renewal.length) && Renewal.post(renewal, 0) == kept);
     sound &= data[at] == Records.EDIT || (post.length > 0 && kept == 0);
- long last = 0;
+    long last = 0;
     for (byte[] remove : removes) {
       Records.check(Records.REMOVE, remove, 0, remove.length);
       long target = Removal.post(remove, 0);

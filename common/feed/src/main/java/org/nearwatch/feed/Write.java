@@ -30,7 +30,7 @@ public final class Write {
   private @Nullable Write secondAsk;
   private @Nullable Draft draft;
   private @Nullable WriteFence fence;
- private boolean hasNewId;
+  private boolean hasNewId;
 
   /**
    * @param record a post, subscribe, unsubscribe, widen, fill, {@link Edit} or {@link SourceClaim};
@@ -96,7 +96,7 @@ public final class Write {
     check = otherCheck;
     digest = write.digest;
     fence = write.fence;
- hasNewId = write.hasNewId;
+    hasNewId = write.hasNewId;
   }
 
   /** This write under a fence, if one is given and it has none of its own. */
@@ -185,7 +185,7 @@ public final class Write {
   /** This draft or post, as the edit that its lookup gave. */
   public Write as(Edit edit) {
     byte kind = Records.kind(record, 0) == Records.POST ? Records.REPOST : Records.EDIT;
- return new Write(this, checked(edit.toRecord(kind)), check);
+    return new Write(this, checked(edit.toRecord(kind)), check);
   }
 
   /** What to send after a conflict before believing it, if anything. */

@@ -1,7 +1,5 @@
 package org.nearwatch.gateway;
 
-import org.nearwatch.core.plan.Plan;
-import java.util.function.Supplier;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.ByteBuffer;
@@ -16,12 +14,13 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.Renewal;
@@ -77,7 +76,7 @@ final class Editor {
   private final ToIntFunction<byte[]> shardOf;
   private final LongSupplier feedEnd;
   private final Supplier<Plan> plan;
- private final SilentShards silent;
+  private final SilentShards silent;
   private final LongPredicate mayBeAbandoned;
   private long racesLost;
   private long heldBytes;
@@ -97,7 +96,7 @@ final class Editor {
     this.shardOf = shardOf;
     this.feedEnd = feedEnd;
     this.plan = plan;
- silent = new SilentShards(store);
+    silent = new SilentShards(store);
     this.mayBeAbandoned = mayBeAbandoned;
   }
 
@@ -158,7 +157,8 @@ final class Editor {
   }
 
   private static Edit repost(Write.Draft draft, List<Stored> live, long readAt, boolean leads) {
-    return new Edit(readAt, draft.name(), leads, 0, removes(live, Removal.Reason.REPLACED), draft.post());
+    return new Edit(
+        readAt, draft.name(), leads, 0, removes(live, Removal.Reason.REPLACED), draft.post());
   }
 
   private static List<byte[]> removes(List<Stored> live, Removal.Reason reason) {
@@ -177,8 +177,8 @@ final class Editor {
     private final List<Outcome> outcomes = new ArrayList<>();
     private List<Write> run = List.of();
     private final List<Write.@Nullable Draft> drafts = new ArrayList<>();
- private boolean hasLostRace;
- private final Map<Integer, LifeEnd> lifeEnds = new HashMap<>();
+    private boolean hasLostRace;
+    private final Map<Integer, LifeEnd> lifeEnds = new HashMap<>();
     private int openLookups;
     private long runBytes;
 
@@ -203,11 +203,12 @@ final class Editor {
     void startRun() {
       Set<ByteBuffer> ids = new HashSet<>();
       run = new ArrayList<>();
- drafts.clear();
- int lookups = 0;
+      drafts.clear();
+      int lookups = 0;
       for (Write write : writes.subList(outcomes.size(), writes.size())) {
         Write.Draft draft = draftOf(write);
-        if (draft != null && (lookups++ == RUN_LOOKUPS || ids.contains(ByteBuffer.wrap(draft.id())))) {
+        if (draft != null
+            && (lookups++ == RUN_LOOKUPS || ids.contains(ByteBuffer.wrap(draft.id())))) {
           break;
         } else if (draft != null && write.draft() != null) {
           ids.add(ByteBuffer.wrap(draft.id()));
@@ -252,13 +253,17 @@ final class Editor {
      * do not wait for a copy that is a little behind.
      */
     private long leastPosition(IntList indexes) {
-      return (!hasLostRace && indexes.intStream().allMatch(each -> isPost(each) && run.get(each).isKeyed())) ? 0 : feedEnd.getAsLong();
+      return (!hasLostRace
+              && indexes.intStream().allMatch(each -> isPost(each) && run.get(each).isKeyed()))
+          ? 0
+          : feedEnd.getAsLong();
     }
 
     private void lookUp(IntList indexes, int mostBytes, boolean hasFirst) {
       List<byte[]> ids = indexes.intStream().mapToObj(index -> draft(index).id()).toList();
       store.lookUp(
-          new Lookup(ids, mostBytes, hasFirst), leastPosition(indexes),
+          new Lookup(ids, mostBytes, hasFirst),
+          leastPosition(indexes),
           new StoreClient.Reply<>() {
             @Override
             public void onAnswer(List<List<Stored>> found, long readAt) {
@@ -274,7 +279,11 @@ final class Editor {
             @Override
             public void onUnavailable(int shard) {
               silent.add(shard, ids.getFirst());
- indexes.intStream().filter(index -> !isPost(index)).findFirst().ifPresent(index -> stopAt(index, noCopyOf(shard)));
+              indexes
+                  .intStream()
+                  .filter(index -> !isPost(index))
+                  .findFirst()
+                  .ifPresent(index -> stopAt(index, noCopyOf(shard)));
               looked();
             }
           });
@@ -339,7 +348,7 @@ final class Editor {
           answers.stream().takeWhile(each -> each.status() != Status.STALE).toList();
       boolean lostRace = settled.size() < answers.size();
       racesLost += lostRace ? 1 : 0;
- hasLostRace |= lostRace;
+      hasLostRace |= lostRace;
       outcomes.addAll(settled);
       Outcome stop = settled.stream().filter(Outcome::stopsLaterWrites).findAny().orElse(null);
       if (stop != null) {

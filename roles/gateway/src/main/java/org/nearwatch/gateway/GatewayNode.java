@@ -521,7 +521,7 @@ public final class GatewayNode implements Node {
 
   private void reviewGroups() {
     Roster heard = roster.roster();
-    time.review(heard.clocks().timeOf(plans.plan().nodes()));
+    time.review(heard.clocks(), plans.plan().nodes());
     history.lost.record(plans.plan(), changer);
     shares.read(heard);
     fullDisks.review(plans.plan(), heard);

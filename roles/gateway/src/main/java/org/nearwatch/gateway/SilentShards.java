@@ -5,6 +5,7 @@ import java.util.List;
 import org.nearwatch.storage.Lookup;
 import org.nearwatch.storage.StoreClient;
 import org.nearwatch.storage.Stored;
+
 /** The shards that have left a lookup unanswered, and for which no post need wait again. */
 final class SilentShards {
   private final Editor.Store store;

@@ -1,6 +1,5 @@
 package org.nearwatch.gateway;
 
-import org.nearwatch.core.plan.Plan;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,13 +17,13 @@ import org.junit.jupiter.api.Test;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
+import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.Renewal;
-import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.feed.Edit;
 import org.nearwatch.feed.FeedWriter;
 import org.nearwatch.feed.Outcome;
@@ -60,21 +59,22 @@ class EditorTest {
   EditorTest() {
     log.witness(
         (tick, next) -> {
- plan = next;
- tick.forEach(
-                (position, data, at, length) -> {
-                  if (Records.kind(data, at) == Records.POST) {
-                    live.put(position, Arrays.copyOfRange(data, at, at + length));
-                  } else if (Records.kind(data, at) == Records.REMOVE) {
-                    assertThat(live.remove(Removal.post(data, at))).isNotNull();
-                  } else if (Renewal.is(data, at, length)) {
-                    live.compute(
-                        Renewal.post(data, at),
-                        (_, post) -> PostFacts.expiring(post, Renewal.expiresAtMillis(data, at)));
-                  }
-                  mostLive = Math.max(mostLive, live.size());
-                  end = position; });
-});
+          plan = next;
+          tick.forEach(
+              (position, data, at, length) -> {
+                if (Records.kind(data, at) == Records.POST) {
+                  live.put(position, Arrays.copyOfRange(data, at, at + length));
+                } else if (Records.kind(data, at) == Records.REMOVE) {
+                  assertThat(live.remove(Removal.post(data, at))).isNotNull();
+                } else if (Renewal.is(data, at, length)) {
+                  live.compute(
+                      Renewal.post(data, at),
+                      (_, post) -> PostFacts.expiring(post, Renewal.expiresAtMillis(data, at)));
+                }
+                mostLive = Math.max(mostLive, live.size());
+                end = position;
+              });
+        });
     log.awaitReady();
     log.propose(Samples.firstPlanWithStore());
   }
@@ -146,7 +146,11 @@ class EditorTest {
     var gateway = new Gateway(1);
 
     assertThat(gateway.run(put("a", "one"), post("a"), post("a"), post("b")))
-        .containsExactly("{'id':'a','position':3}", "{'id':'a','position':5}", "{'id':'a','position':5,'duplicate':true}", "{'id':'b','position':7}");
+        .containsExactly(
+            "{'id':'a','position':3}",
+            "{'id':'a','position':5}",
+            "{'id':'a','position':5,'duplicate':true}",
+            "{'id':'b','position':7}");
     assertThat(live).containsOnlyKeys(5L, 7L);
   }
 
@@ -338,7 +342,7 @@ class EditorTest {
   }
 
   private void raiseLevel() {
-    
+
     log.propose(new PlanChange(1, List.of(new Step.SetLevel(Edit.LEVEL))));
   }
 
@@ -389,14 +393,17 @@ class EditorTest {
           lookup.ids().stream().anyMatch(id -> new String(id, UTF_8).equals(unreachableId));
       env.loop()
           .schedule(
-              10, silent ? () -> reply.onUnavailable(shardOf(lookup.ids().getFirst())) : () -> reply.onAnswer(found, readAt));
+              10,
+              silent
+                  ? () -> reply.onUnavailable(shardOf(lookup.ids().getFirst()))
+                  : () -> reply.onAnswer(found, readAt));
     }
 
     private int shardOf(byte[] id) {
- return Arrays.hashCode(id) & 3;
- }
+      return Arrays.hashCode(id) & 3;
+    }
 
- private List<Stored> postsOf(byte[] id) {
+    private List<Stored> postsOf(byte[] id) {
       return live.entrySet().stream()
           .filter(each -> Arrays.equals(Records.id(each.getValue(), 0, each.getValue().length), id))
           .map(each -> new Stored(each.getKey(), each.getValue()))

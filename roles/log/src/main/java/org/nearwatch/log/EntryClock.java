@@ -30,7 +30,7 @@ final class EntryClock {
   long millis() {
     if (loop.nowMillis() >= reviewAtMillis) {
       reviewAtMillis = loop.nowMillis() + REVIEW_MILLIS;
-      time.review(board.clocks().timeOf(nodes));
+      time.review(board.clocks(), nodes);
     }
     return time.millis();
   }

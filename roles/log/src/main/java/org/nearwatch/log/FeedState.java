@@ -1,10 +1,10 @@
 package org.nearwatch.log;
 
-import java.util.Objects;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.plan.Admission;
@@ -66,8 +66,9 @@ final class FeedState {
   private final List<Leap> leaps = new ArrayList<>();
 
   /**
-   * Those that follow the present write's post: its own if it came expired, and then those of older posts with its id. No other write may come between, since an
-   * event can have that write's position.
+   * Those that follow the present write's post: its own if it came expired, and then those of older
+   * posts with its id. No other write may come between, since an event can have that write's
+   * position.
    */
   private final List<byte[]> trailingRemoves = new ArrayList<>();
 
@@ -358,7 +359,7 @@ final class FeedState {
         }
       }
       trailingRemoves.forEach(this::storeRemove);
- trailingRemoves.clear();
+      trailingRemoves.clear();
     }
   }
 
@@ -438,7 +439,7 @@ final class FeedState {
       case Records.PLAN -> storedIf(storePlan(key, check, data, at, length, effects));
       case Records.EDIT -> storeEdit(key, check, digest, Edit.read(data, at, length));
       case Records.REPOST -> storeRepost(key, check, digest, Edit.read(data, at, length));
- case Records.CLAIM -> storeClaim(key, check, digest, SourceClaim.read(data, at, length));
+      case Records.CLAIM -> storeClaim(key, check, digest, SourceClaim.read(data, at, length));
       case Records.WIDEN, Records.FILL -> storeRefill(key, check, data, at, length);
       default -> storedIf(storeStamped(key, check, digest, data, at, length, closed));
     };
@@ -475,7 +476,7 @@ final class FeedState {
     long before = ordinal;
     recent.stillDue(edit.removes(), read).forEach(this::storeRemove);
     Edit.Name id = edit.id();
- byte[] post = edit.post();
+    byte[] post = edit.post();
     if (id != null && post != null) {
       storePost(RecentWrites.keyOfPut(id), id.check(), 0, post, 0, post.length);
     }

@@ -12,13 +12,13 @@ import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
-import org.nearwatch.core.cluster.Clocks;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.Erasure;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.cluster.RosterClient;
+import org.nearwatch.core.cluster.TimeOfDay;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
@@ -89,7 +89,7 @@ final class Sweeper {
   private final Map<Integer, Round> rounds = new HashMap<>();
   private Roster roster = Roster.empty();
   private long rosterAtMillis = Long.MIN_VALUE / 2;
-  private Clocks.@Nullable Time hostsTime;
+  private final TimeOfDay hostsTime;
   private long sweeps;
   private final long longestRestMillis;
   private long restPosition;
@@ -98,6 +98,7 @@ final class Sweeper {
   Sweeper(Env env, ClusterSpec cluster, RosterClient rosters, NodeSpec self) {
     this.self = self;
     loop = env.loop();
+    hostsTime = new TimeOfDay(loop);
     writer = new FeedWriter(env, cluster.logAddresses());
     this.rosters = rosters;
     longestRestMillis = Erasure.of(cluster.settings()).stepMillis();
@@ -108,7 +109,7 @@ final class Sweeper {
     if (now - rosterAtMillis >= ROSTER_MILLIS) {
       roster = rosters.roster();
       rosterAtMillis = now;
-      hostsTime = roster.clocks().timeOf(plan.nodes());
+      hostsTime.review(roster.clocks(), plan.nodes());
     }
     for (ShardCopy copy : copies) {
       Shard shard = plan.shards().get(copy.shard);
@@ -140,19 +141,16 @@ final class Sweeper {
   }
 
   /**
-   * What has expired by this time of day may go. A removal is for good, so both this node and most
-   * hosts must have passed it. If this node is slow, the next holder steps in.
+   * What has expired by this time of day may go. A removal is for good, so both this node and all
+   * hosts but one must have passed it. If this node is slow, the next holder steps in.
    */
   private long passedMillis() {
-    return hostsTime == null
-        ? Long.MIN_VALUE
-        : Math.min(
-            loop.wallMillis(), hostsTime.earliestMillis() + loop.nowMillis() - rosterAtMillis);
+    return Math.min(loop.wallMillis(), hostsTime.earliestMillis());
   }
 
   /** What has expired by this time of day should be gone. */
   long overdueMillis() {
-    return hostsTime == null ? Long.MIN_VALUE : passedMillis() - LATE_MILLIS;
+    return passedMillis() - LATE_MILLIS;
   }
 
   /** How many live holders come before this one. Each shard counts from another. */

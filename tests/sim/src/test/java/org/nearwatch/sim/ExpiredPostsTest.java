@@ -64,15 +64,17 @@ class ExpiredPostsTest {
   }
 
   @Test
-  
   void aPostThatReusesALiveIdNeverShowsBesideTheOldOne() {
     assertReusedIdShowsOnce(() -> bazaar.delay(Role.STORE, Role.LOG, 400));
   }
 
   @Test
-  @KnownBug(value = "a POST goes without its lookup while its shard is silent", failsWith = "the versions in the result")
+  @KnownBug(
+      value = "a POST goes without its lookup while its shard is silent",
+      failsWith = "the versions in the result")
   void norDoesItWhileTheStoreIsDown() {
-    assertReusedIdShowsOnce(() -> cluster.all(Role.STORE).forEach(node -> cluster.machine(node).kill()));
+    assertReusedIdShowsOnce(
+        () -> cluster.all(Role.STORE).forEach(node -> cluster.machine(node).kill()));
   }
 
   private void assertReusedIdShowsOnce(Runnable fault) {
@@ -83,7 +85,7 @@ class ExpiredPostsTest {
     bazaar.write(expiring(1, PostFacts.NEVER));
     fault.run();
 
- long again = bazaar.write(expiring(1, PostFacts.NEVER));
+    long again = bazaar.write(expiring(1, PostFacts.NEVER));
 
     assertThat(bazaar.result(search)).as("the versions in the result").containsExactly(again);
   }

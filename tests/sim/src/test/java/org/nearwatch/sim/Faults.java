@@ -202,10 +202,8 @@ final class Faults {
       case SLOW_DISK -> slow(node, machine.disk());
       case FULL_DISK ->
           (dice.oneIn(4) ? cluster.all(node.role()) : List.of(node)).forEach(this::fill);
-      case CLOCK_JUMP -> {
-        machine.jumpWallClock((long) dice.of(-1, 1) * dice.of(300, 9000, 86_400_000));
-        undoings.add(machine::setWallClockRight);
-      }
+      case CLOCK_JUMP ->
+          machine.jumpWallClock((long) dice.of(-1, 1) * dice.of(300, 9000, 86_400_000));
     }
   }
 

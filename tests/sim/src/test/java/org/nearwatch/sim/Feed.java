@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
-import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Remnant;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.PlanChange;
@@ -25,6 +24,7 @@ import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.delivery.SharedPost;
+import org.nearwatch.testkit.SimNode;
 
 /** The truth: all that has been committed, heard before any node has applied it. */
 final class Feed {
@@ -175,17 +175,17 @@ final class Feed {
     post.removedAt = position;
   }
 
-  /** How far two hosts' clocks have been ahead of the true time, or two nodes' on a lone host. */
+  /**
+   * How far the clocks of half the nodes have been ahead of the true time, which is seldom at all.
+   */
   private long sharedLeadMillis() {
-    boolean oneHost = cluster.all().stream().map(NodeSpec::host).distinct().count() == 1;
-    Map<String, Long> leads = new HashMap<>();
-    for (NodeSpec node : cluster.all()) {
-      leads.merge(
-          oneHost ? node.name() : node.host(),
-          cluster.machine(node).greatestLeadMillis(),
-          Math::max);
-    }
-    return leads.values().stream().sorted().toList().get(leads.size() - 2);
+    long[] leads =
+        cluster.all().stream()
+            .map(cluster::machine)
+            .mapToLong(SimNode::greatestLeadMillis)
+            .sorted()
+            .toArray();
+    return leads[leads.length / 2];
   }
 
   private void filled(long position, Fill fill) {
@@ -207,13 +207,13 @@ final class Feed {
         .toList();
   }
 
-  /** The live posts that have expired, or whose id a later one has taken. */
-  List<Listing> due() {
+  /** The live posts that have expired by a time of day, or whose id a later one has taken. */
+  List<Listing> due(long byMillis) {
     return posts.stream()
         .filter(post -> hasStore && post.isLiveAt(end()))
         .filter(
             post ->
-                post.expiresAtMillis <= cluster.world.wallMillis()
+                post.expiresAtMillis <= byMillis
                     || !liveAt(post.id(), end()).getLast().equals(post))
         .toList();
   }

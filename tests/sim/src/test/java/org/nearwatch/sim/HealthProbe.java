@@ -10,7 +10,7 @@ import org.nearwatch.gateway.GatewayNode;
 /**
  * Holds one gateway to its word in the midst of faults. Health is news that takes seconds to
  * travel, so the claim is this: a read does not wait out its 5 s while the gateway says throughout
- * that all is well.
+ * that all is well. A wrong clock is no excuse.
  */
 final class HealthProbe {
   private static final int LOOK_MILLIS = 250;
@@ -33,7 +33,8 @@ final class HealthProbe {
 
   void look() {
     cluster.world.after(LOOK_MILLIS, this::look);
-    if (known.isEmpty() || !cluster.gateway(node).view().problems().isEmpty()) {
+    if (known.isEmpty()
+        || !cluster.gateway(node).view().problems().stream().allMatch(Recovery::isOfAClock)) {
       doubts++;
       return;
     }

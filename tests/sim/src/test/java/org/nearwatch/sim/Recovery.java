@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
@@ -22,6 +23,7 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.delivery.ReadOutcome;
 import org.nearwatch.gateway.GatewayNode;
+import org.nearwatch.testkit.SimNode;
 
 /** What the cluster owes once faults have stopped. The users' load goes on throughout. */
 final class Recovery {
@@ -47,15 +49,26 @@ final class Recovery {
     auditors = cluster.world.node(new Address("auditor", 1)).boot();
   }
 
-  /** Waits until every gateway calls the cluster healthy, and every copy has its checkpoint. */
+  /**
+   * Waits until every gateway calls the cluster healthy, but for clocks that are wrong indeed, and
+   * every copy has its checkpoint.
+   */
   void awaitHealth() {
-    awaitHealthButFor(_ -> false);
+    awaitHealthButFor(problem -> isOfAClock(problem) && anyClockIsWrong());
   }
 
   /** The same, though some problems stay. */
   void awaitHealthButFor(Predicate<String> excused) {
     cluster.world.runFor(NEWS_MILLIS);
     await(THE_CLUSTER_HEALS, HEAL_MILLIS - NEWS_MILLIS, () -> ailments(excused));
+  }
+
+  boolean anyClockIsWrong() {
+    return clockOffsets().anyMatch(millis -> millis != 0);
+  }
+
+  private LongStream clockOffsets() {
+    return cluster.all().stream().map(cluster::machine).mapToLong(SimNode::clockOffsetMillis);
   }
 
   static boolean isOfAClock(String problem) {
@@ -97,9 +110,10 @@ final class Recovery {
                 .toList());
   }
 
-  /** What is due for removal by the true time goes. */
+  /** What is due for removal by the true time goes, unless two clocks are behind. */
   void checkExpiries() {
-    List<Listing> due = feed.due();
+    long behind = Math.min(0, clockOffsets().sorted().toArray()[1]);
+    List<Listing> due = feed.due(cluster.world.wallMillis() + behind);
     await(
         HEALTHY_MEANS_FRESH,
         FRESH_MILLIS,

@@ -107,6 +107,11 @@ final class Simulation {
       calm();
       recovery.awaitTidiness();
     }
+    if (recovery.anyClockIsWrong()) {
+      cluster.all().forEach(node -> cluster.machine(node).setWallClockRight());
+      recovery.awaitHealth();
+      recovery.checkExpiries();
+    }
   }
 
   /** Faults for some seconds, which are undone at the end. */

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Setting;
+import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.Problem;
 
@@ -46,23 +47,58 @@ class WrongClocksTest {
     bazaar.heal();
   }
 
-  /** The seeds excuse an early expiry once any two hosts' clocks have been ahead. */
-  @Test
-  void aPostLivesItsTimeThoughAlmostHalfOfTheHostsAreAhead() {
-    List<String> hosts =
-        Stream.concat(cluster.all(Role.STORE).stream(), cluster.all().stream())
-            .map(NodeSpec::host)
-            .distinct()
-            .toList();
-    List<String> ahead = hosts.subList(0, (hosts.size() - 1) / 2);
-    cluster.all().stream()
-        .filter(node -> ahead.contains(node.host()))
-        .forEach(node -> cluster.machine(node).jumpWallClock(HOUR_MILLIS));
+  /** With only one right, that could as well be the one that is wrong. */
+  @ParameterizedTest
+  @CsvSource({"-1", "1"})
+  void aPostLivesItsTimeThoughOnlyTwoHostsAreRight(long hours) {
+    jumpAllBut(cluster.all(Role.MATCHER).subList(0, 2), hours);
+    // Until the gateway has forgotten the right time.
+    bazaar.world.runFor(LIFETIME_MILLIS);
+    long sentAt = bazaar.world.nowMillis();
+    byte[] dated =
+        PostFacts.expiring(Bazaar.lamp(2).record(), bazaar.world.wallMillis() + LIFETIME_MILLIS);
+    bazaar.write(List.of(Bazaar.lamp(1), new Write(dated, null)));
+    bazaar.world.runFor(LIFETIME_MILLIS / 2);
 
-    assertLivesItsTime(1);
+    cluster.all().forEach(node -> cluster.machine(node).setWallClockRight());
+
+    assertLeavesALifetimeAfter(hours < 0 ? 1 : 2, sentAt);
   }
 
-  /** The seeds set all clocks right when a storm ends. */
+  @Test
+  void noPostLeavesEarlyThoughMostOfTheHostsThatAreUpAreAhead() {
+    long sentAt = bazaar.world.nowMillis();
+    bazaar.write(Bazaar.lamp(1));
+    List<NodeSpec> right =
+        cluster.all().stream()
+            .filter(node -> node.role() != Role.LOG && node.role() != Role.STORE)
+            .toList();
+
+    right.forEach(node -> cluster.machine(node).kill());
+    jumpAllBut(right, 1);
+
+    assertLeavesALifetimeAfter(1, sentAt);
+  }
+
+  private void jumpAllBut(List<NodeSpec> right, long hours) {
+    cluster.all().stream()
+        .filter(node -> !right.contains(node))
+        .forEach(node -> cluster.machine(node).jumpWallClock(hours * HOUR_MILLIS));
+  }
+
+  /** A lifetime that is given under such clocks is longer, so this post comes before. */
+  @Test
+  void aPostLivesItsTimeThoughAlmostHalfOfTheHostsAreAhead() {
+    long sentAt = bazaar.world.nowMillis();
+    bazaar.write(Bazaar.lamp(1));
+    List<NodeSpec> hosts =
+        Stream.concat(cluster.all(Role.STORE).stream(), cluster.all().stream()).distinct().toList();
+
+    jumpAllBut(hosts.subList((hosts.size() - 1) / 2, hosts.size()), 1);
+
+    assertLeavesALifetimeAfter(1, sentAt);
+  }
+
   @ParameterizedTest
   @CsvSource({"PLAIN,1", "PLAIN,2", "STORE,1", "STORE,2"})
   void aClusterRecoversFromAStormThoughNoClockIsRight(Offering offering, long seed) {

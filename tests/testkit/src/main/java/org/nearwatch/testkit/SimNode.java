@@ -108,7 +108,8 @@ public final class SimNode {
     return greatestLeadMillis;
   }
 
-  long clockOffsetMillis() {
+  /** How far its clock is ahead. */
+  public long clockOffsetMillis() {
     return clockOffsetMillis;
   }
 

@@ -3,6 +3,7 @@ package org.nearwatch.core.cluster;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Collections;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Loop;
@@ -15,25 +16,39 @@ public final class TimeOfDay implements InstantSource {
   /** Log nodes that wake from a pause take old reports for new, for under half as many reviews. */
   private static final int REVIEWS_KEPT = 20;
 
-  private final Loop loop;
-  private final ArrayDeque<Long> latestOrigins = new ArrayDeque<>();
+  /** Some time of day at the steady clock's zero. */
+  private static final class Origin {
+    private final ArrayDeque<Long> latest = new ArrayDeque<>();
+    private long earliest = Clocks.LONG_AGO;
 
-  /** The hosts' time at the steady clock's zero. */
+    Clocks.Time review(Clocks.Time heard, long now) {
+      latest.addLast(heard.latestMillis() - now);
+      if (latest.size() > REVIEWS_KEPT) {
+        latest.removeFirst();
+      }
+      earliest =
+          heard.earliestMillis() == Clocks.LONG_AGO ? earliest : heard.earliestMillis() - now;
+      return new Clocks.Time(earliest, Collections.max(latest));
+    }
+  }
+
+  private final Loop loop;
+  private final Origin ofMost = new Origin();
+  private final Origin ofBounds = new Origin();
   private volatile Clocks.@Nullable Time origin;
+  private volatile Clocks.@Nullable Time bounds;
 
   public TimeOfDay(Loop loop) {
     this.loop = loop;
   }
 
   /** Takes the hosts' present time, if any is known. Call it on the loop. */
-  public void review(Clocks.@Nullable Time hosts) {
+  public void review(Clocks clocks, Collection<NodeSpec> cluster) {
+    Clocks.Time hosts = clocks.timeOf(cluster);
     if (hosts != null) {
       long now = loop.nowMillis();
-      latestOrigins.addLast(hosts.latestMillis() - now);
-      if (latestOrigins.size() > REVIEWS_KEPT) {
-        latestOrigins.removeFirst();
-      }
-      origin = new Clocks.Time(hosts.earliestMillis() - now, Collections.max(latestOrigins));
+      bounds = ofBounds.review(clocks.bounds(cluster), now);
+      origin = ofMost.review(hosts, now);
     }
   }
 
@@ -50,15 +65,15 @@ public final class TimeOfDay implements InstantSource {
     return Instant.ofEpochMilli(known == null ? own : now + known.correct(own - now));
   }
 
-  /** It is no earlier than this. */
+  /** It is no earlier than this, by the {@link Clocks#bounds}. */
   public long earliestMillis() {
-    Clocks.Time known = origin;
-    return known == null ? Long.MIN_VALUE : loop.nowMillis() + known.earliestMillis();
+    Clocks.Time known = bounds;
+    return known == null ? Clocks.LONG_AGO : loop.nowMillis() + known.earliestMillis();
   }
 
   /** It is no later than this. */
   public long latestMillis() {
-    Clocks.Time known = origin;
+    Clocks.Time known = bounds;
     return known == null ? millis() : Math.max(millis(), loop.nowMillis() + known.latestMillis());
   }
 }

@@ -240,7 +240,7 @@ public final class Health {
           tied
               ? "%s: its clock is over 1 s %s that of half the hosts: posts may expire late until"
                   + " the wrong half is set"
-              : "%s: its clock is over 1 s %s that of most hosts, by which posts expire: set it";
+              : "%s: its clock is over 1 s %s that of most hosts: set it, or posts may expire late";
       add(Harm.AT_RISK, words.formatted(listed(nodes), side));
     }
   }

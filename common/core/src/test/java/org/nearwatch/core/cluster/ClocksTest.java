@@ -3,6 +3,7 @@ package org.nearwatch.core.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.cluster.Clocks.Reading;
 import org.nearwatch.core.cluster.Clocks.Time;
@@ -32,6 +33,21 @@ class ClocksTest {
 
     assertThat(clocks.timeOf(List.of(on("a")))).isEqualTo(new Time(2, 2));
     assertThat(clocks.timeOf(List.of(on("a"), on("b")))).isNull();
+  }
+
+  @Test
+  void theBoundsOverruleOneHostIfTheOthersAreHalfOfAll() {
+    var clocks = new Clocks(List.of(at("a", 1), at("b", 2), at("c", 3), at("d", 4)));
+
+    assertThat(clocks.bounds(unheard(2))).isEqualTo(new Time(2, 3));
+    assertThat(clocks.bounds(unheard(4))).isEqualTo(new Time(1, 4));
+    assertThat(clocks.bounds(unheard(5))).isEqualTo(new Time(Clocks.LONG_AGO, 4));
+    assertThat(new Clocks(List.of(at("a", 1), at("b", 2))).bounds(unheard(0)))
+        .isEqualTo(new Time(1, 2));
+  }
+
+  private static List<NodeSpec> unheard(int hosts) {
+    return IntStream.range(0, hosts).mapToObj(host -> on("down-" + host)).toList();
   }
 
   private static Reading at(String host, long millis) {

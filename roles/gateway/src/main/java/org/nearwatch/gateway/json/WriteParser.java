@@ -263,7 +263,8 @@ public final class WriteParser {
       throw Problem.invalid("a post must have text or keywords, got neither");
     }
     boolean makesId = id.isEmpty();
- if (makesId) { var bytes = new byte[MADE_ID_BYTES];
+    if (makesId) {
+      var bytes = new byte[MADE_ID_BYTES];
       random.nextBytes(bytes);
       id = Base64.getUrlEncoder().encodeToString(bytes);
     }
@@ -292,7 +293,7 @@ public final class WriteParser {
             ? whole
             : Records.post(e7(lat), e7(lon), folded, encodeBody(folded));
     var write = new Write(record, name, sent, plain);
- return new Line.Good(kind, id, key, makesId ? write.withNewId() : write);
+    return new Line.Good(kind, id, key, makesId ? write.withNewId() : write);
   }
 
   private Line.Good draft(Op kind, byte @Nullable [] post, byte[] sent) {

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
+import org.nearwatch.testkit.KnownBug;
 
 class PauseTest {
   private static final String SEEN = "Nearwatch-Seen";
@@ -95,6 +96,25 @@ class PauseTest {
           client.post("/v1/batch", post.repeat(200)).lines().getLast().get("position").asLong();
 
       assertThat(client.post("/v1/batch", held).json().get("position").asLong()).isEqualTo(end + 1);
+    }
+  }
+
+  /** See journal/undated-tries.md. */
+  @Test
+  @Timeout(90)
+  @KnownBug(
+      value = "a held try that has no date cannot be told from a new write",
+      failsWith = "[the held try]")
+  void anUndatedTryThatWasHeldPastTheWindowIsNotStoredAgain() throws Exception {
+    Settings settings = Settings.DEFAULTS.with(Setting.RETRY_WINDOW_POSITIONS, 1000);
+    String post = "{\"op\":\"post\",\"lat\":0,\"lon\":0,\"text\":\"bike\"}\n";
+    String held = post.replace("\"op\":\"post\"", "\"id\":\"held\"");
+    try (var cluster = new TestCluster(null, TestCluster.ROOMY, settings);
+        var client = new Client(cluster, null)) {
+      client.post("/v1/posts", held).expect(201);
+      client.post("/v1/batch", post.repeat(1100)).expect(200);
+
+      assertThat(client.post("/v1/posts", held).status()).as("the held try").isNotEqualTo(201);
     }
   }
 
