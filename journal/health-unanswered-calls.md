@@ -38,4 +38,4 @@ as loopback is taken at its word. A name with no address gave "cannot listen on 
 ## What is left
 
 - The planner did not move copies off a matcher that gateways cannot reach. [It does now](bug-copies-stay-out-of-reach.md).
-- Nobody calls a gateway or a planner, so only the check at the start covers them. Raft's own ports are not covered, since Ratis dials those.
+- Nobody calls a gateway or a planner, so only the check at the start covers them. Ratis dials Raft's own ports, so those have [a check of their own](bug-cut-followers-are-healthy.md).

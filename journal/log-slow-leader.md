@@ -34,14 +34,21 @@ The first rule judged only whole seconds. The three nodes shared a disk, which s
 ## What is left
 
 - Acknowledgements still reach 3 to 4 s before the hand-over, since a starved node is slow to do that too.
-- A leader that is slow from its first seconds, or is late but keeps up with the rate, stays.
+- A leader that is slow from its first seconds stays.
 - A change to writes that cost more for each byte could cause one needless hand-over.
 
 ## A second try, at the leader that is late but keeps up
 
 The rule was widened: hand over after 10 s of late answers at under 110% of the usual rate. It caught that leader, and also one that was already at its limit and was sent more (`LeaderPaceTest.norHasOneThatWasAlreadyAtItsLimit`).
 Writers hold back what the leader cannot take, so it sees the same in both cases: the usual bytes, all late. The second would get a pause and a cold leader at its peak, so the rule was not kept.
-`LeaderPaceTest.soHasOneThatIsLateAtItsUsualRate` is expected to fail. It costs time and never a write, and a drain moves the lead by hand.
+
 
 A third rule was worked through and not built: hand over if answers are late while no writer has its 4 MiB outstanding, which the leader can see. It would pass that test, but not mend the run that showed the bug. There 60,000 posts a second waited
 up to 2.8 s, which is 24 MB, or the full windows of six gateways. And a few importers that each wait for their answer overload a leader without filling any window.
+
+## The rule that was kept
+
+The second rule, with one more condition: the least wait has not grown by 250 ms in those 10 s. Waits that grow show that more is sent than is carried. `LeaderPaceTest.soHasOneThatIsLateAtItsUsualRate` failed before.
+
+It does not tell the two leaders apart for good. Once the writers' windows are full, the waits of a leader at its limit stop growing too, and 10 s later it hands over. That is accepted: its writers are late already, the pause is at most half a second,
+and the heir has no usual rate, so it happens once. The other leader would be late until an operator came. Only the model was run, and not real nodes.

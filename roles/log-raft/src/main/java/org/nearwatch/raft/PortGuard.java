@@ -50,6 +50,11 @@ final class PortGuard implements ServerInterceptor {
     listener = elections;
   }
 
+  /** Whether a call failed because a guard turned it away, and so has reached its port. */
+  static boolean turnedAway(Throwable failure) {
+    return Status.fromThrowable(failure).getCode() == Status.Code.FAILED_PRECONDITION;
+  }
+
   boolean admits(Object request) {
     return switch (request) {
       case AppendEntriesRequestProto append -> isForSelf(append.getServerRequest());

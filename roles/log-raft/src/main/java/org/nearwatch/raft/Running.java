@@ -1,5 +1,6 @@
 package org.nearwatch.raft;
 
+import java.util.ArrayList;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
@@ -42,8 +43,7 @@ final class Running {
   /** Four good answers in a row. */
   private static final long STEADY_MILLIS = 1000;
 
-  /** A channel that has closed is soon open again, at one small call for each peer. */
-  private static final long KNOCK_MILLIS = 3000;
+  
 
   /** About one sync of a sound disk. */
   private static final long SYNC_POLL_MILLIS = 2;
@@ -62,6 +62,7 @@ final class Running {
   private final LogPoint joinPoint;
   private final long id;
   private final Heirs heirs;
+ private final Knocks knocks = new Knocks();
   private final Spell unsynced = new Spell(LONGEST_POLL_MILLIS);
   private final Spell heldUp = new Spell(LONGEST_POLL_MILLIS);
   private FeedSpan feed = FeedSpan.NONE;
@@ -224,16 +225,29 @@ final class Running {
 
   /** Keeps a follower's channels open, so that an election finds them ready. */
   void keepChannels(Collection<Answer> answers) {
-    if (loop.nowMillis() - knockedAtMillis < KNOCK_MILLIS || ratis.isLeading()) {
+    if (loop.nowMillis() - knockedAtMillis < Knocks.EVERY_MILLIS) {
       return;
     }
     knockedAtMillis = loop.nowMillis();
+    List<Peer> others = new ArrayList<>();
     for (Answer answer : answers) {
       Peer other = answer.standing().peer();
-      if (answer.run() != 0 && other != null && ratis.hasMember(other)) {
-        control.execute(() -> ratis.knock(other));
+      if (!ratis.isLeading() && answer.run() != 0 && other != null && ratis.hasMember(other)) {
+        others.add(other);
       }
     }
+    knocks.sent(others.stream().map(Peer::name).toList());
+    for (Peer other : others) {
+      if (knocks.needsNewChannels(other.name())) {
+        ratis.reconnect(other);
+      }
+      control.execute(() -> ratis.knock(other, () -> knocks.answered(other.name())));
+    }
+  }
+
+  /** Says which nodes answer this follower, but not on their Raft ports, if any do. */
+  @Nullable String unreachedPorts() {
+    return knocks.trouble();
   }
 
   /**

@@ -28,9 +28,7 @@ class CutFollowersTest {
   @TempDir Path root;
 
   @Test
-  @KnownBug(
-      value = "nobody reports the calls that Ratis makes in vain",
-      failsWith = "[the troubles of the log]")
+  
   void theCutIsReportedWhileTheLeaderStillRuns() throws Exception {
     try (Socket refusing = new Socket();
         RealLog log = new RealLog(root)) {
@@ -46,6 +44,8 @@ class CutFollowersTest {
 
       List<String> troubles = Stream.of(0, 1, 2).map(log::troubles).flatMap(List::stream).toList();
       assertThat(troubles).as("the troubles of the log").anyMatch(each -> each.contains("reach"));
+      String reached = log.spec.nodes().get(leader).name();
+      log.await("no word of the leader's port", () -> Stream.of(0, 1, 2).map(log::troubles).flatMap(List::stream).noneMatch(each -> each.contains(reached)));
     }
   }
 

@@ -1,8 +1,7 @@
 package org.nearwatch.log;
 
 /**
- * Tells a leader that has become slow from one that is overloaded. Both answer late, but only the
- * first carries less than it has carried on time, and only then would another node do better. It
+ * Tells a leader that has become slow from one that is overloaded. Both answer late, but only the first carries no more than it has carried on time, and only then would another node do better. It
  * covers one spell of leading, so a node that is given the lead for this reason cannot pass it on
  * before it has itself been on time. See journal/log-slow-leader.md.
  */
@@ -22,13 +21,21 @@ final class LeaderPace {
   /** An overloaded leader's rate varies, and may be only just above the usual one. */
   private static final double SLOW_SHARE = 0.9;
 
+  /**
+   * A leader that stays late at its usual rate may just be at its limit, so it is given longer. One
+   * whose waits grow is being sent more than that, and stays.
+   */
+  private static final int STANDING_WINDOWS = 10;
+
   private long windowAtMillis;
   private long bytes;
-  private boolean anyOnTime;
+  private long leastWaitMillis = Long.MAX_VALUE;
   private boolean anyLate;
   private double usualRate;
   private int usualWindows;
   private int slowWindows;
+ private int standingWindows;
+ private long standingWaitMillis;
 
   LeaderPace(long nowMillis) {
     windowAtMillis = nowMillis;
@@ -37,24 +44,28 @@ final class LeaderPace {
   /** Notes an entry that has just been answered, and how long its oldest request waited. */
   void answered(int entryBytes, long waitMillis, long nowMillis) {
     bytes += entryBytes;
-    anyOnTime |= waitMillis < LATE_MILLIS;
+    leastWaitMillis = Math.min(leastWaitMillis, waitMillis);
     anyLate |= waitMillis >= LATE_MILLIS;
     if (nowMillis - windowAtMillis >= WINDOW_MILLIS) {
       judge(nowMillis - windowAtMillis);
       windowAtMillis = nowMillis;
       bytes = 0;
-      anyOnTime = false;
+      leastWaitMillis = Long.MAX_VALUE;
       anyLate = false;
     }
   }
 
   /** The open window counts too, since a leader that is catching up after a stall should stay. */
   boolean hasSlowed(long nowMillis) {
-    return slowWindows >= SLOW_WINDOWS && isSlow(nowMillis - windowAtMillis);
+    return (slowWindows >= SLOW_WINDOWS && isSlow(nowMillis - windowAtMillis)) || (standingWindows >= STANDING_WINDOWS && isLate());
+  }
+
+  private boolean isLate() {
+    return leastWaitMillis >= LATE_MILLIS && usualWindows == USUAL_WINDOWS;
   }
 
   private boolean isSlow(long millis) {
-    return !anyOnTime && usualWindows == USUAL_WINDOWS && bytes < SLOW_SHARE * usualRate * millis;
+    return isLate() && bytes < SLOW_SHARE * usualRate * millis;
   }
 
   private void judge(long millis) {
@@ -63,5 +74,11 @@ final class LeaderPace {
       usualRate += ((double) bytes / millis - usualRate) / usualWindows;
     }
     slowWindows = isSlow(millis) ? slowWindows + 1 : 0;
+    if (isLate() && SLOW_SHARE * bytes < usualRate * millis && leastWaitMillis - standingWaitMillis < LATE_MILLIS) {
+      standingWindows++;
+    } else {
+      standingWindows = 0;
+      standingWaitMillis = leastWaitMillis;
+    }
   }
 }

@@ -24,9 +24,7 @@ class LeaderPaceTest {
   }
 
   @Test
-  @KnownBug(
-      value = "a leader that answers late, but carries as much as before, keeps the lead",
-      failsWith = "[has slowed]")
+  
   void soHasOneThatIsLateAtItsUsualRate() {
     run(10, USUAL, AMPLE);
     for (int tick = 0; tick < 50 * 30; tick++) {
