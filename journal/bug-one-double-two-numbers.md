@@ -8,9 +8,7 @@ compared as doubles.
 **Cause.** From 2^53 on, a value keeps what its nearest double is short by, so that 64-bit ids stay apart. That was
 compared at any size.
 
-**Fix.** It is compared only up to 2^64. Storing no remainder was the first idea, but a new post's `1e23` would then have
-missed an older filter's `1e23`.
-
-**Cost.** During an upgrade, a matcher of 0.4.0 still tells such a pair apart.
+**Fix.** Past 2^64, a number with a point or an exponent is stored without that part. The first fix [changed the
+comparison](bug-upgrade-changes-long-numbers.md).
 
 **Test.** `FactsTest.pastSixtyFourBitsTwoSpellingsOfOneDoubleAreEqual`.

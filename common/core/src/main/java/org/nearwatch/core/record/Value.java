@@ -17,8 +17,10 @@ import org.nearwatch.core.wire.WireWriter;
  *   large number      tag  nearest double:8  what that is short by:8  json
  * </pre>
  *
- * <p>Numbers are compared as doubles, so 1 is 1.0. From 2^53 on doubles skip whole numbers, and up
- * to 2^64 the remainder keeps 64-bit ids apart. Booleans and strings are compared by their bytes.
+ * <p>Numbers are compared as doubles, so 1 is 1.0. From 2^53 on doubles skip whole numbers, and the
+ * remainder keeps ids apart. Past 2^64 only plain digits get one. Releases that run side by side
+ * must compare alike, so change how a value is written, and never how it is compared. Booleans and
+ * strings are compared by their bytes.
  *
  * @param json as it is shown, with a string's quotes. Equal strings must be escaped alike
  */
@@ -47,7 +49,8 @@ public record Value(String json) {
     double number = isNumber() ? Double.parseDouble(json) : 0;
     if (!isNumber()) {
       out.u8(LITERAL);
-    } else if (Math.abs(number) < 0x1p53) {
+    } else if (Math.abs(number) < 0x1p53
+        || (Math.abs(number) > 0x1p64 && !json.matches("-?\\d+"))) {
       out.u8(NUMBER).f64(number);
     } else {
       out.u8(LARGE_NUMBER).f64(number);
@@ -130,10 +133,7 @@ public record Value(String json) {
 
   static int compareNumbers(byte[] one, int at, byte[] other, int otherAt) {
     double difference = part(one, at, 0) - part(other, otherAt, 0);
-    if (difference == 0
-        && one[at] == LARGE_NUMBER
-        && other[otherAt] == LARGE_NUMBER
-        && Math.abs(part(one, at, 0)) <= 0x1p64) {
+    if (difference == 0 && one[at] == LARGE_NUMBER && other[otherAt] == LARGE_NUMBER) {
       difference = part(one, at, 1) - part(other, otherAt, 1);
     }
     return (int) Math.signum(difference);

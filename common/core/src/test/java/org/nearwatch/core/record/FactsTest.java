@@ -58,6 +58,15 @@ class FactsTest {
         .isTrue();
   }
 
+  /** Records that are stored must be judged as the release that stored them did. */
+  @Test
+  void longerIdsInPlainDigitsStayApart() {
+    assertThat(new Value("89490200001234567891").isAbove(new Value("89490200001234567890")))
+        .isTrue();
+    assertThat(new Value("89490200001234567891").isAbove(new Value("8.949020000123457e19")))
+        .isFalse();
+  }
+
   @Test
   void aPostKeepsItsFactsItsWordsAndItsId() {
     Records.check(Records.POST, POST, 0, POST.length);
