@@ -42,7 +42,7 @@ final class BackupRun {
   private final Env env;
   private final BackupParts groups;
   private final BackupParts shards;
-  private final long patienceMillis;
+  private final BackupPatience patience;
   private final CompletableFuture<Result> result;
   private final FeedBackup feed;
   private final RosterClient rosters;
@@ -52,19 +52,15 @@ final class BackupRun {
   private final Set<Integer> triedThisRound = new HashSet<>();
   private long leastEnd = FeedWriter.NO_ANSWER;
 
-  private int mostCovered = -1;
-  private long advancedAtMillis;
-
   BackupRun(Env env, ClusterSpec cluster, long patienceMillis, CompletableFuture<Result> result) {
     this.env = env;
     List<Address> logs = cluster.logAddresses();
     rosters = new RosterClient(env, cluster);
     groups = new BackupParts.Groups(env, logs);
     shards = new BackupParts.Shards(env);
-    this.patienceMillis = patienceMillis;
+    patience = new BackupPatience(patienceMillis, env.loop().nowMillis());
     this.result = result;
     feed = new FeedBackup(env, logs);
-    advancedAtMillis = env.loop().nowMillis();
     askForEnd(new FeedWriter(env, logs));
     feed.catchUp(this::afterRound);
   }
@@ -106,11 +102,10 @@ final class BackupRun {
       finish(extent, parts);
       return;
     }
-    int covered = all.size() - lacking.size();
-    if (covered > mostCovered || parts.isReceiving()) {
-      mostCovered = Math.max(mostCovered, covered);
-      advancedAtMillis = env.loop().nowMillis();
-    }
+    patience.review(
+        all.size() - lacking.size(),
+        parts.isReceiving() ? fetching : Set.of(),
+        env.loop().nowMillis());
     triedThisRound.clear();
     fetchMore();
     goOn(
@@ -141,7 +136,7 @@ final class BackupRun {
   }
 
   private void goOn(String obstacle) {
-    if (env.loop().nowMillis() - advancedAtMillis > patienceMillis) {
+    if (patience.isOver(env.loop().nowMillis())) {
       result.completeExceptionally(new IOException("no backup was made: " + obstacle));
     } else {
       env.loop().schedule(ROUND_MILLIS, () -> feed.catchUp(this::afterRound));
@@ -174,6 +169,7 @@ final class BackupRun {
         Math.max(extent.start(), parts.leastPosition(plan, id)),
         taken -> {
           fetching.remove(id);
+          patience.fetchEnded(id);
           if (taken == null) {
             failures.merge(id, 1, Integer::sum);
           } else {

@@ -3,6 +3,8 @@ package org.nearwatch.cli.user;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
@@ -35,7 +37,13 @@ final class ConnectionOptions {
   }
 
   Nearwatch open() throws IOException {
-    Nearwatch.Builder client = Nearwatch.at(urls).patience(patience());
+    return open(patience());
+  }
+
+  /** With a client that retries no call for longer than this. */
+  Nearwatch open(Duration longest) throws IOException {
+    Nearwatch.Builder client =
+        Nearwatch.at(urls).patience(Collections.min(List.of(patience(), longest)));
     if (credentials.token != null) {
       client.token(credentials.token);
     }

@@ -3,6 +3,7 @@ package org.nearwatch.cli.user;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -38,7 +39,8 @@ public final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     PrintWriter out = spec.commandLine().getOut();
-    try (Nearwatch client = connection.open()) {
+    try (Nearwatch client =
+        wait ? connection.open(Duration.ofSeconds(waiting.timeoutSeconds)) : connection.open()) {
       JsonNode cluster = wait ? waiting.untilHealthy(client) : client.call("GET", "/v1/cluster");
       if (json) {
         out.println(cluster.toPrettyString());

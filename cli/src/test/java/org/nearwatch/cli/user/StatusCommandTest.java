@@ -13,6 +13,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import picocli.CommandLine;
 
 class StatusCommandTest {
@@ -32,6 +33,7 @@ class StatusCommandTest {
   @AutoClose private final StandInGateway gateway = new StandInGateway(this::answer);
 
   private final String url = gateway.url();
+  private int patienceSeconds;
 
   @Test
   void aWaitOutlastsAClusterThatIsStillStarting() throws Exception {
@@ -54,6 +56,15 @@ class StatusCommandTest {
   }
 
   @Test
+  @Timeout(60)
+  void noCallIsRetriedForLongerThanTheTimeOut() {
+    gateway.close();
+    patienceSeconds = 3600;
+
+    assertThatThrownBy(() -> statusWait(1)).hasMessageStartingWith("gave up after 1 s");
+  }
+
+  @Test
   void aWrongTokenIsNotWaitedOut() {
     answers.addAll(List.of(new Answer(401, "{'status': 401, 'detail': 'no such token'}"), HEALTHY));
     assertThatThrownBy(() -> statusWait(600)).hasMessageContaining("no such token");
@@ -63,7 +74,7 @@ class StatusCommandTest {
     StatusCommand status = new StatusCommand();
     new CommandLine(status)
         .setOut(new PrintWriter(printed))
-        .parseArgs("--wait", "--url", url, "--patience=0", "--timeout=" + seconds);
+        .parseArgs("--wait", "--url", url, "--patience=" + patienceSeconds, "--timeout=" + seconds);
     return status.call();
   }
 

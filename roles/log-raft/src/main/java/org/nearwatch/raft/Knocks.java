@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Counts the calls that a follower has made in vain to each other node's Raft port. Nothing else
  * uses that way until the leader is lost. Confined to the loop.
@@ -32,7 +33,10 @@ final class Knocks {
   }
 
   @Nullable String trouble() {
-    List<String> silent = unanswered.keySet().stream().filter(node -> unanswered.getOrDefault(node, 0) > PATIENCE).toList();
+    List<String> silent =
+        unanswered.keySet().stream()
+            .filter(node -> unanswered.getOrDefault(node, 0) > PATIENCE)
+            .toList();
     return silent.isEmpty()
         ? null
         : "it cannot reach the Raft port of %s, so the log may be unable to replace its leader: open all log ports between all log nodes"

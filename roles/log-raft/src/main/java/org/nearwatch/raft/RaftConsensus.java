@@ -189,7 +189,11 @@ final class RaftConsensus implements Consensus {
     status.figure("raft_term", running == null ? 0 : running.ratis().term());
     status.figure("raft_at_gate", atGate == null ? 0 : 1);
     status.figure("raft_starts_total", starts);
-    Stream.of(held, droppedOrder, inquest == null ? null : inquest.trouble(), running == null ? null : running.unreachedPorts())
+    Stream.of(
+            held,
+            droppedOrder,
+            inquest == null ? null : inquest.trouble(),
+            running == null ? null : running.unreachedPorts())
         .filter(Objects::nonNull)
         .forEach(words -> status.trouble(Trouble.Harm.AT_RISK, words));
     boolean failing = refused || probe.isFailing() || (running != null && running.isStalled());

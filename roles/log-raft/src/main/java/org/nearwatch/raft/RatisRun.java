@@ -442,18 +442,24 @@ final class RatisRun {
    * Opens both channels to a peer, the first with a call that its {@link PortGuard} turns away.
    * Ratis would wait for an election and spend it on loading classes and shaking hands, and a new
    * leader that is not answered within 300 ms steps down. It may block.
- *
- * @param answered runs on the loop, if the call was turned away as it should be
- */
- void knock(Peer other, Runnable answered) {
+   *
+   * @param answered runs on the loop, if the call was turned away as it should be
+   */
+  void knock(Peer other, Runnable answered) {
     var request = ReadIndexRequestProto.newBuilder();
     request.getServerRequestBuilder().setReplyId(other.raftId().toByteString());
     try {
-      var _ = server.getServerRpc().async().readIndexAsync(request.build()).whenComplete((_, failure) -> {
-  if (failure != null && PortGuard.turnedAway(failure)) {
-    relay().onLoop(answered);
-  }
-});
+      var _ =
+          server
+              .getServerRpc()
+              .async()
+              .readIndexAsync(request.build())
+              .whenComplete(
+                  (_, failure) -> {
+                    if (failure != null && PortGuard.turnedAway(failure)) {
+                      relay().onLoop(answered);
+                    }
+                  });
       var _ = heartbeatChannel(other).getState(/* requestConnection= */ true);
     } catch (IOException closed) {
       // The channels are being replaced or the server is stopping. The next knock will do.

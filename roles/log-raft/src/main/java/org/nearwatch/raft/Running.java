@@ -1,7 +1,7 @@
 package org.nearwatch.raft;
 
-import java.util.ArrayList;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -43,8 +43,6 @@ final class Running {
   /** Four good answers in a row. */
   private static final long STEADY_MILLIS = 1000;
 
-  
-
   /** About one sync of a sound disk. */
   private static final long SYNC_POLL_MILLIS = 2;
 
@@ -62,7 +60,7 @@ final class Running {
   private final LogPoint joinPoint;
   private final long id;
   private final Heirs heirs;
- private final Knocks knocks = new Knocks();
+  private final Knocks knocks = new Knocks();
   private final Spell unsynced = new Spell(LONGEST_POLL_MILLIS);
   private final Spell heldUp = new Spell(LONGEST_POLL_MILLIS);
   private FeedSpan feed = FeedSpan.NONE;

@@ -18,7 +18,6 @@ import org.apache.ratis.util.function.CheckedFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nearwatch.core.io.Address;
-import org.nearwatch.testkit.KnownBug;
 
 /** A firewall closes Raft's ports between two followers, so they could not replace their leader. */
 class CutFollowersTest {
@@ -28,7 +27,6 @@ class CutFollowersTest {
   @TempDir Path root;
 
   @Test
-  
   void theCutIsReportedWhileTheLeaderStillRuns() throws Exception {
     try (Socket refusing = new Socket();
         RealLog log = new RealLog(root)) {
@@ -45,7 +43,13 @@ class CutFollowersTest {
       List<String> troubles = Stream.of(0, 1, 2).map(log::troubles).flatMap(List::stream).toList();
       assertThat(troubles).as("the troubles of the log").anyMatch(each -> each.contains("reach"));
       String reached = log.spec.nodes().get(leader).name();
-      log.await("no word of the leader's port", () -> Stream.of(0, 1, 2).map(log::troubles).flatMap(List::stream).noneMatch(each -> each.contains(reached)));
+      log.await(
+          "no word of the leader's port",
+          () ->
+              Stream.of(0, 1, 2)
+                  .map(log::troubles)
+                  .flatMap(List::stream)
+                  .noneMatch(each -> each.contains(reached)));
     }
   }
 

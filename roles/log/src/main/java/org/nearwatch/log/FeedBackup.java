@@ -1,6 +1,7 @@
 package org.nearwatch.log;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -55,6 +56,19 @@ public final class FeedBackup {
           state.plan());
     }
   }
+
+  /** No other source would help, so its failure stops the loop. */
+  private static final FeedFetch.Room OWN_DISK =
+      new FeedFetch.Room() {
+        @Override
+        public void make(LogCheckpoint described, long lackingBytes) {}
+
+        @Override
+        public void failed(IOException cause) {
+          throw new UncheckedIOException(
+              new IOException("cannot write the backup: " + cause.getMessage(), cause));
+        }
+      };
 
   private final Env env;
   private final List<Address> logs;
@@ -133,7 +147,7 @@ public final class FeedBackup {
             new FeedFetch.Wish(
                 keptIndex + 1, keptIndex + 1, failures >= logs.size(), /* asWitness= */ false),
             this::withoutOldTicks,
-            (_, _) -> {},
+            OWN_DISK,
             copied -> {
               if (copied == null) {
                 failed.run();

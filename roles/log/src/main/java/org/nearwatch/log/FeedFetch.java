@@ -29,6 +29,9 @@ final class FeedFetch {
   /** Hears, off the loop, what is still to be fetched: at first, and after each file. */
   interface Room {
     void make(LogCheckpoint described, long lackingBytes) throws IOException;
+
+    /** Hears, on the loop, that this node's own disk has ended the attempt. */
+    default void failed(IOException cause) {}
   }
 
   /**
@@ -142,7 +145,10 @@ final class FeedFetch {
               then.accept(result);
               goOn();
             },
-            _ -> end(null));
+            cause -> {
+              room.failed(cause);
+              end(null);
+            });
   }
 
   private void goOn() {

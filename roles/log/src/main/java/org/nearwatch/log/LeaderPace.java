@@ -1,7 +1,8 @@
 package org.nearwatch.log;
 
 /**
- * Tells a leader that has become slow from one that is overloaded. Both answer late, but only the first carries no more than it has carried on time, and only then would another node do better. It
+ * Tells a leader that has become slow from one that is overloaded. Both answer late, but only the
+ * first carries no more than it has carried on time, and only then would another node do better. It
  * covers one spell of leading, so a node that is given the lead for this reason cannot pass it on
  * before it has itself been on time. See journal/log-slow-leader.md.
  */
@@ -34,8 +35,8 @@ final class LeaderPace {
   private double usualRate;
   private int usualWindows;
   private int slowWindows;
- private int standingWindows;
- private long standingWaitMillis;
+  private int standingWindows;
+  private long standingWaitMillis;
 
   LeaderPace(long nowMillis) {
     windowAtMillis = nowMillis;
@@ -57,7 +58,8 @@ final class LeaderPace {
 
   /** The open window counts too, since a leader that is catching up after a stall should stay. */
   boolean hasSlowed(long nowMillis) {
-    return (slowWindows >= SLOW_WINDOWS && isSlow(nowMillis - windowAtMillis)) || (standingWindows >= STANDING_WINDOWS && isLate());
+    return (slowWindows >= SLOW_WINDOWS && isSlow(nowMillis - windowAtMillis))
+        || (standingWindows >= STANDING_WINDOWS && isLate());
   }
 
   private boolean isLate() {
@@ -74,7 +76,9 @@ final class LeaderPace {
       usualRate += ((double) bytes / millis - usualRate) / usualWindows;
     }
     slowWindows = isSlow(millis) ? slowWindows + 1 : 0;
-    if (isLate() && SLOW_SHARE * bytes < usualRate * millis && leastWaitMillis - standingWaitMillis < LATE_MILLIS) {
+    if (isLate()
+        && SLOW_SHARE * bytes < usualRate * millis
+        && leastWaitMillis - standingWaitMillis < LATE_MILLIS) {
       standingWindows++;
     } else {
       standingWindows = 0;

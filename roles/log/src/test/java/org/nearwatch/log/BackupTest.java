@@ -1,6 +1,7 @@
 package org.nearwatch.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.nearwatch.log.Samples.posts;
 
 import java.io.IOException;
@@ -14,6 +15,7 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.testkit.SimNode;
 import org.nearwatch.testkit.SimWorld;
 
 class BackupTest {
@@ -32,6 +34,18 @@ class BackupTest {
     log.awaitReady();
     write(20);
     catchUp();
+  }
+
+  @Test
+  void aBackupWhoseDiskIsFullSaysSo() {
+    log.append(posts("a", 3));
+    SimNode machine = world.node(new Address("full", 1));
+    machine.disk().setCapacityBytes(0);
+    var full = new FeedBackup(machine.boot(), log.addresses());
+
+    full.catchUp(() -> full.catchUp(() -> {}));
+
+    assertThatThrownBy(() -> world.runFor(10_000)).hasMessageContaining("cannot write the backup");
   }
 
   @Test

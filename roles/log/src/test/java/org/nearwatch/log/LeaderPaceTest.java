@@ -3,7 +3,6 @@ package org.nearwatch.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.nearwatch.testkit.KnownBug;
 
 /** A leader that answers an entry every 20 ms, in order, as fast as its capacity allows. */
 class LeaderPaceTest {
@@ -24,7 +23,6 @@ class LeaderPaceTest {
   }
 
   @Test
-  
   void soHasOneThatIsLateAtItsUsualRate() {
     run(10, USUAL, AMPLE);
     for (int tick = 0; tick < 50 * 30; tick++) {

@@ -350,7 +350,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** The cause's own message is left out: it may quote a line that holds a token. */
   private static Problem malformed(Throwable cause) {
     return switch (cause) {
-      case TooLongHttpLineException _ -> new Problem(414, "the URL must be at most 4 KiB");
+      case TooLongHttpLineException _ -> RequestHead.longUrl();
       case TooLongHttpHeaderException _ -> new Problem(431, "the headers must be at most 32 KiB");
       default -> Problem.invalid("the request is not well-formed HTTP/1.1");
     };

@@ -33,7 +33,11 @@ final class RequestDecoder extends HttpRequestDecoder {
   private boolean paused;
 
   RequestDecoder(Budget budget) {
-    super(new HttpDecoderConfig().setMaxHeaderSize(32 << 10).setMaxChunkSize(64 << 10));
+    super(
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(RequestHead.URL_BYTES + "OPTIONS  HTTP/1.1\r\n".length())
+            .setMaxHeaderSize(32 << 10)
+            .setMaxChunkSize(64 << 10));
     this.budget = budget;
   }
 

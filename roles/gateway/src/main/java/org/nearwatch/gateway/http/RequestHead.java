@@ -24,6 +24,7 @@ import org.nearwatch.gateway.Problem;
  */
 record RequestHead(@Nullable String host, String target) {
   static final String WHOLE_SERVER = "*";
+  static final int URL_BYTES = 4 << 10;
 
   private static final Set<String> METHODS =
       Set.of("GET", "HEAD", "POST", "PUT", "PATCH", "DELETE", "OPTIONS", "TRACE");
@@ -54,6 +55,10 @@ record RequestHead(@Nullable String host, String target) {
       refuseRestrictions(request);
     }
     return locate(request, host(request));
+  }
+
+  static Problem longUrl() {
+    return new Problem(414, "the URL must be at most 4 KiB");
   }
 
   static boolean isHttp10(HttpRequest request) {
@@ -105,7 +110,9 @@ record RequestHead(@Nullable String host, String target) {
   /** No refusal quotes the URL, which may hold a token. */
   private static RequestHead locate(HttpRequest request, @Nullable String host) {
     String url = request.uri();
-    if (url.indexOf('#') >= 0) {
+    if (url.length() > URL_BYTES) {
+      throw longUrl();
+    } else if (url.indexOf('#') >= 0) {
       throw Problem.invalid("a # in the URL must be written as %23");
     }
     if (url.startsWith("/")

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -56,12 +57,13 @@ final class PostFields {
     int zone = time.start(1);
     try {
       int sign = expiresAt.charAt(zone) == '-' ? -1 : 1;
-      ZoneOffset offset =
+      int offsetSeconds =
           zone + 1 == expiresAt.length()
-              ? ZoneOffset.UTC
-              : ZoneOffset.ofHoursMinutes(sign * pair(zone + 1), sign * pair(zone + 4));
+              ? 0
+              : LocalTime.of(pair(zone + 1), pair(zone + 4)).toSecondOfDay();
       var minute = LocalDateTime.of(100 * pair(0) + pair(2), pair(5), pair(8), pair(11), pair(14));
-      expiresAtMillis = minute.toEpochSecond(offset) + pair(17);
+      expiresAtMillis =
+          minute.toEpochSecond(ZoneOffset.UTC) - (long) sign * offsetSeconds + pair(17);
     } catch (DateTimeException _) {
       throw value.broken(TIME_RULE);
     }

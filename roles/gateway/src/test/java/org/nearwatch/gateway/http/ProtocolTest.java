@@ -47,6 +47,12 @@ class ProtocolTest {
         .startsWith("HTTP/1.1 " + status);
   }
 
+  @ParameterizedTest
+  @CsvSource({"4096, 404", "4097, 414"})
+  void aUrlMayBeAsLongAsItsLimit(int bytes, int status) {
+    client.get("/" + "x".repeat(bytes - 1)).expect(status);
+  }
+
   @Test
   void aDeleteWithABodyIsRefusedAndStoresNothing() throws IOException {
     String path = "/v1/subscriptions/" + client.subscribe("sofa", 1);
