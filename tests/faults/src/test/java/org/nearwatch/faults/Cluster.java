@@ -92,13 +92,18 @@ final class Cluster implements AutoCloseable {
 
   /** Such a file at {@link #PORT}, with two store nodes on the next ports. */
   static String withStores(String description) {
+    return withStores(description, PORT + 80);
+  }
+
+  /** The same, with the first of them on this port. */
+  static String withStores(String description, int port) {
     JsonNode file = ApiJson.parse(description);
     for (int i = 1; i <= 2; i++) {
       file.withArrayProperty("nodes")
           .addObject()
           .put("name", "store-" + i)
           .put("role", "store")
-          .put("address", "127.0.0.1:" + (PORT + 79 + i));
+          .put("address", "127.0.0.1:" + (port + i - 1));
     }
     return file.toString();
   }
