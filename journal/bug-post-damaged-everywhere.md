@@ -31,4 +31,12 @@ always held, and a second round on the same cluster ended the subscription in 2 
 The first round makes the holders whole, so the third drops its spare. Its file shows the post until the next compaction, or until a start deletes it, which comes before it lends anything. So a script that looks for the
 post before the start takes it to be there, by the luck of compaction. In no round did a running matcher have the post of a subscription that was ended. The first script is gone, so that it made this mistake is an inference.
 
-**Still open.** The stream's `progress` waits until the give-up (`DamageTest.aStreamGoesOnBesideABodyThatNoNodeHas`, a known bug).
+**Still open.** The stream's `progress` waits until the give-up (`DamageTest.aStreamGoesOnBesideABodyThatNoNodeHas`, a known bug). Every way round that gives some client a wrong answer:
+
+| option | what goes wrong |
+|---|---|
+| Send `progress` without that result | It says that the client's last result is exact, or on a new stream that all have come |
+| Send a new event first, which excepts the subscription | Clients of the releases ignore events that they do not know, and are misled in the same way. It would have to be asked for |
+| Leave the post out, or end the subscription unasked | Neither can be undone when the disk reads again |
+
+With a store, a matcher gets the post from there. If no store node can read it either, [backups go on](bug-unreadable-record-stops-shard.md).

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
@@ -90,6 +91,18 @@ public final class BackupCommand implements Callable<Integer> {
     System.out.printf(
         "backed up %d %s through position %d into %s%n",
         copied.snapshots().size(), copied.parts().name(), end, backup);
+    List<Integer> damaged =
+        copied.snapshots().entrySet().stream()
+            .filter(each -> each.getValue().isDamaged())
+            .map(Map.Entry::getKey)
+            .sorted()
+            .toList();
+    if (!damaged.isEmpty()) {
+      throw new IOException(
+          ("this backup can be restored, but lacks records of the shards %s that no node can read:"
+                  + " keep your earlier backups, and see `nearwatch status`")
+              .formatted(damaged));
+    }
     return 0;
   }
 

@@ -15,7 +15,7 @@ import org.nearwatch.store.ShardBackup;
 /** What a backup needs beside the log: the store's shards, or the groups if there is no store. */
 interface BackupParts {
   /** The state of one part at a position. */
-  record Snapshot(long position, List<String> files) {}
+  record Snapshot(long position, List<String> files, boolean isDamaged) {}
 
   /** What they are called, in the plural. */
   String name();
@@ -75,7 +75,10 @@ interface BackupParts {
           part,
           leastPosition,
           taken ->
-              done.accept(taken == null ? null : new Snapshot(taken.position(), taken.files())));
+              done.accept(
+                  taken == null
+                      ? null
+                      : new Snapshot(taken.position(), taken.files(), /* isDamaged= */ false)));
     }
 
     @Override
@@ -123,7 +126,10 @@ interface BackupParts {
           source,
           leastPosition,
           taken ->
-              done.accept(taken == null ? null : new Snapshot(taken.position(), taken.files())));
+              done.accept(
+                  taken == null
+                      ? null
+                      : new Snapshot(taken.position(), taken.files(), taken.isScarred())));
     }
 
     @Override

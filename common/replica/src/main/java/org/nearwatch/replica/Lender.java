@@ -40,6 +40,7 @@ public abstract class Lender implements LinkHandler {
   private final Holdings holdings;
   private @Nullable Upload upload;
   private boolean hasSlot;
+  private boolean takesScars;
 
   protected Lender(Slots slots, Holdings holdings) {
     this.slots = slots;
@@ -61,7 +62,8 @@ public abstract class Lender implements LinkHandler {
       upload.onCredit();
     } else if (hasSlot) {
       throw new MalformedException(kind + " is out of turn");
-    } else if (kind == Message.FETCH) {
+    } else if (kind == Message.FETCH || kind == Message.FETCH_SCARRED) {
+      takesScars = kind == Message.FETCH_SCARRED;
       onFetch(link, in.varint(), in.varlong());
     } else if (kind == Message.OFFER) {
       onOffer(link, NodeSpec.read(in), in.varlong(), in.list(WireReader::varint));
@@ -88,6 +90,10 @@ public abstract class Lender implements LinkHandler {
 
   protected final boolean hasSlot() {
     return hasSlot;
+  }
+
+  protected final boolean takesScars() {
+    return takesScars;
   }
 
   protected final void begin(Upload begun) {

@@ -51,7 +51,9 @@ public enum Message {
    */
   LENT,
   /** {@code group, position}: asks for that very checkpoint, and is answered like a fetch. */
-  REMNANT;
+  REMNANT,
+  /** Like a fetch of a shard, which may have bad blocks if no node can mend them. Since level 2. */
+  FETCH_SCARRED;
 
   public static final Format SERVICE = new Format("nearwatch-copies", 5);
 

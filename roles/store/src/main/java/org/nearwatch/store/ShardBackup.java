@@ -23,8 +23,8 @@ import org.nearwatch.replica.KeptFolders;
  * empty, so the files of any shards make such a node's disk. Confined to its loop.
  */
 public final class ShardBackup {
-  /** A shard's checkpoint at a position, and its segments. */
-  public record Taken(long position, List<String> files) {}
+  /** A shard's checkpoint at a position, and its segments, which may have a {@code Scar}. */
+  public record Taken(long position, List<String> files, boolean isScarred) {}
 
   private final Map<Integer, Shelf> shelves = new HashMap<>();
   private final SortedMap<Integer, ShardDownload> downloads = new TreeMap<>();
@@ -63,7 +63,12 @@ public final class ShardBackup {
     downloads.put(
         shard,
         new ShardDownload(
-            shop, copy, source, leastPosition, outcome -> done.accept(taken(shard, outcome))));
+            shop,
+            copy,
+            source,
+            leastPosition,
+            /* wouldTakeScars= */ true,
+            outcome -> done.accept(taken(shard, outcome))));
   }
 
   /** Whether some shard's segments are coming in. A large one takes many minutes. */
@@ -82,6 +87,6 @@ public final class ShardBackup {
     fetched.contents().close();
     List<String> files = new ArrayList<>(List.of(Shelf.checkpointName(shard)));
     fetched.checkpoint().image().files().forEach(file -> files.add(file.name()));
-    return new Taken(fetched.checkpoint().position(), files);
+    return new Taken(fetched.checkpoint().position(), files, fetched.isScarred());
   }
 }

@@ -1,5 +1,7 @@
 package org.nearwatch.store;
 
+import static java.util.stream.Collectors.joining;
+
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Comparator;
@@ -20,6 +22,7 @@ import org.nearwatch.core.record.Tick;
 import org.nearwatch.feed.History;
 import org.nearwatch.feed.Runs;
 import org.nearwatch.store.index.Contents;
+import org.nearwatch.store.index.Scar;
 import org.nearwatch.store.index.SegmentFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -224,6 +227,10 @@ final class ShardCopy {
     return position >= plan.losses().leaptToBy(choice().at()) && !trail.follows(choice());
   }
 
+  int level() {
+    return plan.level();
+  }
+
   Losses losses() {
     return plan.losses();
   }
@@ -264,6 +271,10 @@ final class ShardCopy {
     if (open == null) {
       return lack;
     }
+    if (!scars().isEmpty()) {
+      return "no node can read the records at positions "
+          + scars().stream().map(scar -> scar.positions().toString()).collect(joining(", "));
+    }
     return isPassedOver()
         ? "another copy was chosen after a forced recovery; a second recovery would choose anew"
         : open.upkeep().isDamaged() ? "it is damaged" : "the feed has a hole";
@@ -276,11 +287,33 @@ final class ShardCopy {
         : null;
   }
 
+  /** That, or else one whose only flaws are its {@link #scars}. */
+  @Nullable ShardCheckpoint bestCheckpoint() {
+    return open != null
+            && !scars().isEmpty()
+            && open.upkeep().hasCheckpoint(trail)
+            && phase.isVouched()
+            && mayAnswer()
+            && leastPosition <= position
+        ? shelf.durable()
+        : soundCheckpoint();
+  }
+
+  List<Scar> scars() {
+    return open == null ? List.of() : open.upkeep().scars();
+  }
+
+  void noteScars(List<Scar> found) {
+    if (open != null) {
+      open.upkeep().noteScars(found);
+    }
+  }
+
   /** Through where the log may trim the feed, for all this copy needs. */
   long promise() {
-    ShardCheckpoint sound = soundCheckpoint();
-    promisedPosition = sound == null ? promisedPosition : sound.position();
-    return sound == null ? 0 : promisedPosition;
+    ShardCheckpoint best = bestCheckpoint();
+    promisedPosition = best == null ? promisedPosition : best.position();
+    return best == null ? 0 : promisedPosition;
   }
 
   /** Whether it has a checkpoint that it cannot read, and does not know where the feed ends. */

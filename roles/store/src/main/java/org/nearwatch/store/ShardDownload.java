@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.DiskFile;
+import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
@@ -24,12 +25,14 @@ import org.nearwatch.store.index.SegmentFile;
 /** One try to take a shard's checkpoint from another store node, and to make it this one's. */
 final class ShardDownload extends Download {
   /** The checkpoint is durable, and the contents are its. */
-  record Fetched(ShardCheckpoint checkpoint, Contents contents) implements Outcome {}
+  record Fetched(ShardCheckpoint checkpoint, Contents contents, boolean isScarred)
+      implements Outcome {}
 
   private final Workshop shop;
   private final Disk disk;
   private final ShardCopy copy;
   private final long leastPosition;
+  private final boolean takesScars;
   private final WireWriter head = new WireWriter();
   private final ArrayDeque<byte[]> chunks = new ArrayDeque<>();
   private int headBytes = -1;
@@ -41,6 +44,7 @@ final class ShardDownload extends Download {
   private int filesWritten;
   private int blocksWritten;
   private boolean received;
+  private boolean isScarred;
 
   /** While the disk works on the files they must stay held. */
   private boolean atDisk;
@@ -49,13 +53,24 @@ final class ShardDownload extends Download {
   private @Nullable DiskFile handle;
 
   ShardDownload(
-      Workshop shop, ShardCopy copy, Address source, long leastPosition, Consumer<Outcome> done) {
+      Workshop shop,
+      ShardCopy copy,
+      Address source,
+      long leastPosition,
+      boolean wouldTakeScars,
+      Consumer<Outcome> done) {
+    // A node of 0.4.0 would close the link.
+    boolean asks = wouldTakeScars && copy.level() > FormatLevel.FIRST;
     super(
         shop.env,
         source,
         "shard " + copy.shard,
-        Message.FETCH.start().varint(copy.shard).varint(leastPosition),
+        (asks ? Message.FETCH_SCARRED : Message.FETCH)
+            .start()
+            .varint(copy.shard)
+            .varint(leastPosition),
         done);
+    takesScars = asks;
     this.shop = shop;
     this.copy = copy;
     disk = shop.env.disk();
@@ -127,7 +142,8 @@ final class ShardDownload extends Download {
   private void write(SegmentFile file, int first, byte[] chunk) {
     boolean last = first + SegmentFile.CHUNK_BLOCKS >= file.blocks();
     try {
-      file.check(first, SegmentFile.CHUNK_BLOCKS, chunk);
+      isScarred |= file.firstBadBlock(first, SegmentFile.CHUNK_BLOCKS, chunk) >= 0;
+      require(takesScars || !isScarred, "a block does not match its checksum");
     } catch (MalformedException e) {
       onUnusable(e);
       return;
@@ -185,7 +201,7 @@ final class ShardDownload extends Download {
           shop.noteWrite(true);
           if (leavesDisk()) {
             discard();
-            succeed(new Fetched(fetched, contents));
+            succeed(new Fetched(fetched, contents, isScarred));
           } else {
             contents.close();
             copy.reloadSoon();

@@ -3,6 +3,7 @@ package org.nearwatch.store;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Link;
@@ -15,6 +16,7 @@ import org.nearwatch.store.index.Contents;
 import org.nearwatch.store.index.Excerpt;
 import org.nearwatch.store.index.Image;
 import org.nearwatch.store.index.Patch;
+import org.nearwatch.store.index.Scar;
 import org.nearwatch.store.index.SegmentFile;
 import org.nearwatch.store.index.Wreck;
 import org.slf4j.Logger;
@@ -22,8 +24,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One try to make a damaged copy whole, when no node has a sound one to fetch. It writes each
- * damaged segment of the checkpoint anew, from what is left of it and from the other copies. The
- * copy then follows the feed again from that checkpoint. See journal/store-mending.md.
+ * damaged segment of the checkpoint anew, from what is left of it, the other copies and the feed.
+ * One that it cannot complete stays, with a {@link Scar}. The copy then follows the feed again from
+ * that checkpoint. See journal/store-mending.md.
  */
 final class ShardMend {
   private static final Logger LOG = LoggerFactory.getLogger(ShardMend.class);
@@ -43,10 +46,12 @@ final class ShardMend {
   private final Losses losses;
   private final Wreck wreck;
   private final List<Address> lenders;
+  private final FeedLoan.Source feed;
   private final Runnable done;
 
   private final List<Image.Part> parts = new ArrayList<>();
   private final List<SegmentFile> damaged = new ArrayList<>();
+  private final List<Scar> scars = new ArrayList<>();
   private final List<String> newNames = new ArrayList<>();
 
   /** The later checkpoints on whose word it has left docs out. */
@@ -56,6 +61,9 @@ final class ShardMend {
   private long coveredThrough;
   private int vainAsks;
 
+  /** Whether the log has said that it lacks all that the present patch does. */
+  private boolean feedLacksIt;
+
   /** It takes the place of the node's one merge, and as much heap. */
   ShardMend(
       Workshop shop,
@@ -63,12 +71,14 @@ final class ShardMend {
       ShardCheckpoint from,
       Losses losses,
       List<Address> lenders,
+      FeedLoan.Source feed,
       Runnable done) {
     this.shop = shop;
     this.copy = copy;
     this.from = from;
     this.losses = losses;
     this.lenders = new ArrayList<>(lenders);
+    this.feed = feed;
     this.done = done;
     loop = shop.env.loop();
     wreck = from.wreck(shop.env.disk());
@@ -97,9 +107,22 @@ final class ShardMend {
             examineNext();
           } else {
             damaged.add(old.file());
-            chore(() -> wreck.patch(part, coveredThrough), this::complete);
+            chore(() -> wreck.patch(part, coveredThrough), this::askFeed);
           }
         });
+  }
+
+  private void askFeed(Patch patch) {
+    new FeedLoan(
+            feed,
+            from.ancestry().runs(),
+            patch,
+            answered -> {
+              feedLacksIt = answered && patch.namesAll();
+              vainAsks = 0;
+              complete(patch);
+            })
+        .start();
   }
 
   private void complete(Patch patch) {
@@ -115,7 +138,7 @@ final class ShardMend {
   }
 
   private void takeCorrected(Patch patch, Excerpt own) {
-    if (patch.takeRecords(own, _ -> true) || patch.takeWord(own)) {
+    if (patch.takeRecords(own.live(), _ -> true) || patch.takeWord(own)) {
       vainAsks = Math.max(0, vainAsks - lenders.size());
       complete(patch);
     } else {
@@ -123,15 +146,32 @@ final class ShardMend {
           "cannot mend shard {} yet: no store node that is up can read positions {}",
           copy.shard,
           patch.wanted());
-      end();
+      chore(() -> wreck.endIfOpens(nextPart - 1, coveredThrough), last -> leave(patch, last));
     }
+  }
+
+  private void leave(Patch patch, OptionalLong last) {
+    if (!feedLacksIt || last.isEmpty()) {
+      giveUp();
+      return;
+    }
+    SegmentFile file = damaged.removeLast();
+    coveredThrough = last.getAsLong();
+    parts.add(from.image().parts().get(nextPart - 1));
+    chore(
+        () -> Scar.of(file, patch.wanted(), shop.env.disk()),
+        scar -> {
+          scars.add(scar);
+          examineNext();
+        });
   }
 
   /** Says whether the loan was of any use. */
   private boolean take(Patch patch, ExcerptLender.Loan loan) {
     ShardCheckpoint theirs = loan.from();
-    History feed = theirs.history();
-    if (patch.takeRecords(loan.excerpt(), at -> feed.has(from.ancestry().runs().at(at), at))) {
+    History shared = theirs.history();
+    if (patch.takeRecords(
+        loan.excerpt().live(), at -> shared.has(from.ancestry().runs().at(at), at))) {
       return true;
     }
     boolean tookWord = from.mayLeadTo(theirs, losses) && patch.takeWord(loan.excerpt());
@@ -159,6 +199,11 @@ final class ShardMend {
   }
 
   private void finish() {
+    if (damaged.isEmpty()) {
+      copy.noteScars(scars);
+      end();
+      return;
+    }
     Image image = new Image(0, 0, from.image().superseded(), List.copyOf(parts), 0);
     chore(
         () -> Contents.open(copy.shard, image, shop.env.disk()),
@@ -179,8 +224,13 @@ final class ShardMend {
         then,
         cause -> {
           LOG.warn("cannot mend shard {}: {}", copy.shard, cause.toString());
-          end();
+          giveUp();
         });
+  }
+
+  private void giveUp() {
+    copy.noteScars(List.of());
+    end();
   }
 
   private void end() {

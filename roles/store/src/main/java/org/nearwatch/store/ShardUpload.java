@@ -8,6 +8,7 @@ import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.replica.ChunkSender;
 import org.nearwatch.replica.Lender;
 import org.nearwatch.replica.Message;
+import org.nearwatch.store.index.Scar;
 import org.nearwatch.store.index.SegmentFile;
 
 /**
@@ -20,6 +21,7 @@ final class ShardUpload implements Lender.Upload {
   private final ChunkSender chunks;
   private final ShardCopy copy;
   private final List<SegmentFile> files;
+  private final List<Scar> scars;
   private int filesSent;
   private int blocksSent;
   private boolean reading;
@@ -32,6 +34,7 @@ final class ShardUpload implements Lender.Upload {
     WireWriter head = checkpoint.write(new WireWriter());
     chunks = new ChunkSender(link, head.array(), head.size());
     files = checkpoint.image().files();
+    scars = copy.scars();
     copy.shelf.hold(files);
     link.send(Message.BEGIN.start().varint(head.size()));
     send();
@@ -64,9 +67,17 @@ final class ShardUpload implements Lender.Upload {
     SegmentFile file = files.get(filesSent);
     int first = blocksSent;
     reading = true;
-    env.loop()
-        .offload(
-            () -> file.readChunk(env.disk(), first), chunk -> onRead(file, chunk), this::onDamage);
+    env.loop().offload(() -> read(file, first), chunk -> onRead(file, chunk), this::onDamage);
+  }
+
+  /** It blocks. */
+  private byte[] read(SegmentFile file, int first) throws IOException {
+    for (Scar scar : scars) {
+      if (scar.file().equals(file)) {
+        return scar.readChunk(env.disk(), first);
+      }
+    }
+    return file.readChunk(env.disk(), first);
   }
 
   private void onRead(SegmentFile file, byte[] chunk) {

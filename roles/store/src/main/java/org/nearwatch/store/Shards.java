@@ -1,5 +1,6 @@
 package org.nearwatch.store;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -55,6 +56,7 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
   private final SortedMap<Integer, ShardCopy> copies;
   private final Workshop shop;
   private final Env env;
+  private final List<Address> logs;
   private final RosterClient rosters;
   private final String self;
   private final FeedFollowers followers;
@@ -83,6 +85,7 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
       SortedMap<Integer, ShardCopy> copies,
       Runnable progress) {
     this.shop = shop;
+    this.logs = logs;
     this.rosters = rosters;
     this.copies = copies;
     this.filesAtStart = filesAtStart;
@@ -189,8 +192,10 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
             pauses.onSent(shard, began);
           }
         };
+    // Whatever it has of its own may be all that can mend a scar.
+    boolean takesScars = sourceless.contains(shard) && !copy(shard).exists();
     return new ShardDownload(
-        shop, copy(shard), source, copy(shard).leastPosition(), pause.andThen(done));
+        shop, copy(shard), source, copy(shard).leastPosition(), takesScars, pause.andThen(done));
   }
 
   @Override
@@ -199,6 +204,9 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
     ShardCheckpoint checkpoint = fetched.checkpoint();
     LOG.info("fetched shard {} at position {}", checkpoint.shard(), checkpoint.position());
     copy(checkpoint.shard()).begin(checkpoint, fetched.contents());
+    if (fetched.isScarred()) {
+      copy(checkpoint.shard()).onDamage(new IOException("it came with bad blocks"));
+    }
   }
 
   /**
@@ -260,7 +268,8 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
           long now = env.loop().nowMillis();
           mendAtMillis.put(copy.shard, now + MEND_PAUSE_MILLIS + 4 * (now - began));
         };
-    new ShardMend(shop, copy, damaged, plan.losses(), lenders, rest).start();
+    FeedLoan.Source feed = new FeedLoan.Source(env, logs, restoredAt);
+    new ShardMend(shop, copy, damaged, plan.losses(), lenders, feed, rest).start();
   }
 
   @Override
@@ -284,7 +293,7 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
         && holds(shard)
         && !holders(shard).contains(from.name())
         && copy.isLive()
-        && copy.soundCheckpoint() != null;
+        && copy.couldServe();
   }
 
   private ShardCopy copy(int shard) {
@@ -359,14 +368,15 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
     @Override
     protected @Nullable Upload upload(Link link, int shard, long leastPosition) {
       ShardCopy copy = copies.get(shard);
-      ShardCheckpoint sound = copy == null ? null : copy.soundCheckpoint();
-      if (copy == null || sound == null) {
+      ShardCheckpoint offered =
+          copy == null ? null : takesScars() ? copy.bestCheckpoint() : copy.soundCheckpoint();
+      if (copy == null || offered == null) {
         return null;
-      } else if (sound.position() < leastPosition) {
+      } else if (offered.position() < leastPosition) {
         copy.saveIfAt(leastPosition);
         return null;
       }
-      return new ShardUpload(env, link, copy, sound);
+      return new ShardUpload(env, link, copy, offered);
     }
   }
 }

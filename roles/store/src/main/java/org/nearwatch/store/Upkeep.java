@@ -8,6 +8,7 @@ import org.nearwatch.core.io.Loop;
 import org.nearwatch.store.index.Contents;
 import org.nearwatch.store.index.DamageException;
 import org.nearwatch.store.index.Rewrite;
+import org.nearwatch.store.index.Scar;
 import org.nearwatch.store.index.SegmentFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +43,7 @@ final class Upkeep {
   private boolean unsavedMerge;
   private boolean mergeMayBeDue = true;
   private boolean damaged;
+  private List<Scar> scars = List.of();
   private boolean closed;
 
   private final ArrayDeque<SegmentFile> unscrubbed = new ArrayDeque<>();
@@ -87,6 +89,19 @@ final class Upkeep {
     return damaged;
   }
 
+  /** All of its damage, if the last mend found nothing else; otherwise none. */
+  List<Scar> scars() {
+    return scars;
+  }
+
+  void noteScars(List<Scar> found) {
+    scars =
+        damaged
+            ? found.stream().filter(scar -> contents.files().contains(scar.file())).toList()
+            : List.of();
+    mergeMayBeDue = true;
+  }
+
   /** Whether the first pass over its files is over. */
   boolean hasBeenRead() {
     return scrubChunks < WARMING_CHUNKS;
@@ -127,7 +142,7 @@ final class Upkeep {
     if (due && !saving && now >= retryAtMillis) {
       save(position, checksum, trail, ancestry.copy());
     }
-    if (mergeMayBeDue && !shop.merging && !damaged && now >= retryAtMillis) {
+    if (mergeMayBeDue && !shop.merging && (!damaged || !scars.isEmpty()) && now >= retryAtMillis) {
       merge();
     }
     if (!scrubbing && now >= scrubAtMillis) {
@@ -187,7 +202,9 @@ final class Upkeep {
   }
 
   private void merge() {
-    Rewrite merge = contents.dueMerge(shop.sizes.largestSegmentBytes(), this::isOld);
+    Rewrite merge =
+        contents.dueMerge(
+            shop.sizes.largestSegmentBytes(), this::isOld, scars.stream().map(Scar::file).toList());
     if (merge == null) {
       mergeMayBeDue = false;
       return;
@@ -287,6 +304,7 @@ final class Upkeep {
     if (unscrubbed.isEmpty()) {
       scrubChunks = 1;
       damaged &= !passClears;
+      scars = damaged ? scars : List.of();
       scrubAtMillis = loop.nowMillis() + (damaged ? RETRY_MILLIS : SCRUB_PAUSE_MILLIS);
     }
   }

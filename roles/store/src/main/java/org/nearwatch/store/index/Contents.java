@@ -430,11 +430,21 @@ public final class Contents {
    * @param isOld whether a segment that bears this time of day may keep no doc that is gone
    */
   public @Nullable Rewrite dueMerge(long largestBytes, LongPredicate isOld) {
+    return dueMerge(largestBytes, isOld, List.of());
+  }
+
+  /** The same, of those that leave some segments alone. */
+  public @Nullable Rewrite dueMerge(
+      long largestBytes, LongPredicate isOld, List<SegmentFile> spared) {
     List<IndexSegment> segments = segments(runs);
     double[] weights = new double[segments.size()];
     for (int i = 0; i < weights.length; i++) {
       IndexSegment segment = segments.get(i);
       double share = 1 - (double) segment.states.gone() / segment.size();
+      if (spared.contains(segment.file)) {
+        weights[i] = Double.POSITIVE_INFINITY;
+        continue;
+      }
       if (share <= WORTH_KEEPING || (share < 1 && isOld.test(segment.writtenAtMillis))) {
         return new Rewrite(runs.subList(i, i + 1));
       }

@@ -2,9 +2,11 @@ package org.nearwatch.store.index;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongIterator;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.LongPredicate;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.storage.Stored;
@@ -19,7 +21,7 @@ public final class Patch {
   private final Stretches wanted = new Stretches();
 
   /** Those of them at which there is one. */
-  private final LongSet unread = new LongOpenHashSet();
+  private final LongSortedSet unread = new LongAVLTreeSet();
 
   private final long last;
 
@@ -52,14 +54,25 @@ public final class Patch {
     return wanted.first(MOST_ASKED);
   }
 
+  /** The next position of a live doc whose record it lacks, or 0. */
+  public long unreadAfter(long position) {
+    LongIterator later = unread.iterator(position);
+    return later.hasNext() ? later.nextLong() : 0;
+  }
+
+  /** Whether it knows the position of every live doc. */
+  public boolean namesAll() {
+    return wanted.size() == unread.size();
+  }
+
   /**
    * Takes the records of docs that are known to be live, and says whether there were any.
    *
-   * @param isShared where the excerpt is of the same feed
+   * @param isShared where they are of the same feed
    */
-  public boolean takeRecords(Excerpt excerpt, LongPredicate isShared) {
+  public boolean takeRecords(List<Stored> docs, LongPredicate isShared) {
     int before = unread.size();
-    for (Stored doc : excerpt.live()) {
+    for (Stored doc : docs) {
       if (doc.record().length > 0
           && isShared.test(doc.position())
           && unread.remove(doc.position())) {

@@ -56,14 +56,23 @@ public record SegmentFile(String name, long salt, long length) {
 
   /** Throws {@link MalformedException} unless these are the bytes that {@link #read} gives. */
   public void check(int first, int count, byte[] stored) {
+    int bad = firstBadBlock(first, count, stored);
+    if (bad >= 0) {
+      throw mismatch(bad);
+    }
+  }
+
+  /** Of such bytes, or -1. It throws {@link MalformedException} if their length is wrong. */
+  public int firstBadBlock(int first, int count, byte[] stored) {
     if (stored.length != storedBytes(first, count)) {
       throw new MalformedException("block " + first + " begins a run of the wrong length");
     }
     for (int at = 0, block = first; at < stored.length; at += STRIDE, block++) {
       if (!isSound(block, stored, at, Math.min(STRIDE, stored.length - at))) {
-        throw mismatch(block);
+        return block;
       }
     }
+    return -1;
   }
 
   boolean isSound(int block, byte[] stored, int at, int storedBytes) {

@@ -59,7 +59,16 @@ public record Wreck(Disk disk, Image image, long position, boolean corrects) {
       for (int block = 0; block < file.blocks(); block += SegmentFile.CHUNK_BLOCKS) {
         var _ = file.readChunk(disk, block);
       }
-      IndexSegment segment = IndexSegment.open(disk, file);
+      return endIfOpens(part, coveredThrough);
+    } catch (IOException _) {
+      return OptionalLong.empty();
+    }
+  }
+
+  /** The same, though some of its blocks may be bad. */
+  public OptionalLong endIfOpens(int part, long coveredThrough) {
+    try {
+      IndexSegment segment = IndexSegment.open(disk, image.parts().get(part).file());
       segment.close();
       return segment.firstPosition > coveredThrough
           ? OptionalLong.of(segment.lastPosition())

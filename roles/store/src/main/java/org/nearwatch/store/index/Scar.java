@@ -1,0 +1,50 @@
+package org.nearwatch.store.index;
+
+import java.io.IOException;
+import java.util.BitSet;
+import org.nearwatch.core.io.Disk;
+import org.nearwatch.core.io.DiskFile;
+
+/**
+ * Damage in a segment that nothing within reach can mend. The segment is passed on with it, since
+ * the blocks' checksums keep it from being served anywhere.
+ *
+ * @param blocks those that are bad
+ * @param positions of the live records that no node can read
+ */
+public record Scar(SegmentFile file, BitSet blocks, Stretches positions) {
+  /** It blocks. */
+  public static Scar of(SegmentFile file, Stretches positions, Disk disk) throws IOException {
+    BitSet blocks = new BitSet();
+    try (DiskFile handle = disk.open(file.name())) {
+      for (int block = 0; block < file.blocks(); block++) {
+        try {
+          var _ = file.read(handle, block, 1);
+        } catch (DamageException _) {
+          blocks.set(block);
+        }
+      }
+    }
+    return new Scar(file, blocks, positions);
+  }
+
+  /**
+   * Like {@link SegmentFile#readChunk}, with zeros for the blocks that are still bad. It blocks.
+   */
+  public byte[] readChunk(Disk disk, int first) throws IOException {
+    byte[] chunk = new byte[file.storedBytes(first, SegmentFile.CHUNK_BLOCKS)];
+    try (DiskFile handle = disk.open(file.name())) {
+      for (int at = 0, block = first; at < chunk.length; at += SegmentFile.STRIDE, block++) {
+        try {
+          byte[] stored = file.read(handle, block, 1);
+          System.arraycopy(stored, 0, chunk, at, stored.length);
+        } catch (DamageException e) {
+          if (!blocks.get(block)) {
+            throw e;
+          }
+        }
+      }
+    }
+    return chunk;
+  }
+}

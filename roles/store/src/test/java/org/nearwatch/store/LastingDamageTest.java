@@ -1,0 +1,142 @@
+package org.nearwatch.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.nearwatch.core.io.Address;
+import org.nearwatch.feed.Write;
+import org.nearwatch.storage.Stored;
+import org.nearwatch.testkit.KnownBug;
+import org.nearwatch.testkit.SimDisk;
+import org.nearwatch.testkit.SimNode;
+
+/** A few posts that no node can read cost nobody else anything. */
+class LastingDamageTest {
+  private final Rig rig = Rig.trimmed("a");
+
+  @Test
+  void theLogIsTrimmedAndTheOtherSegmentsAreMerged() {
+    damageTheOnlyCopy();
+    for (int round = 0; round < 30; round++) {
+      rig.churn(30);
+      rig.world.runFor(2500);
+    }
+
+    rig.trimPast(rig.end);
+    assertThat(rig.segments("s0")).filteredOn(name -> ShardDraft.owns(0, name)).hasSizeLessThan(12);
+    rig.awaitProblem("no node can read the records at positions");
+  }
+
+  @Test
+  void aNewNodeGetsTheRestAndAnOldDiskStillMendsBoth() throws IOException {
+    SimDisk old = damageTheOnlyCopy();
+    int readable = readablePosts();
+    rig.join("s1", "b");
+    rig.awaitWhole();
+    rig.churn(3);
+    rig.trimPast(rig.end);
+
+    rig.machine("s0").kill();
+    assertThat(readablePosts()).isBetween(readable, rig.truth.live.size() - 1);
+
+    rig.restartOn("s0", old);
+    rig.await("every post", () -> readablePosts() == rig.truth.live.size());
+    rig.awaitWhole();
+    rig.checkFiles();
+  }
+
+  @Test
+  void aBackupGetsTheRestAndSaysSo() {
+    damageTheOnlyCopy();
+    int readable = readablePosts();
+    SimNode machine = rig.world.node(new Address("backup", 1));
+    ShardBackup backup = new ShardBackup(machine.boot());
+    rig.world.runFor(100);
+    List<ShardBackup.Taken> taken = new ArrayList<>();
+    while (taken.size() < Rig.SHARDS) {
+      int shard = taken.size();
+      backup.take(rig.plan(), shard, rig.machine("s0").address(), 0, taken::add);
+      rig.await("the try to end", () -> taken.size() > shard);
+    }
+    assertThat(taken).doesNotContainNull();
+    assertThat(taken)
+        .extracting(ShardBackup.Taken::isScarred)
+        .containsExactly(true, false, false, false);
+
+    rig.restartOn("s0", machine.disk().copy());
+    rig.awaitWhole();
+
+    assertThat(readablePosts()).isEqualTo(readable);
+  }
+
+  @Test
+  void aPostThatTheFeedStillHasIsTakenFromThere() throws IOException {
+    Rig pair = Rig.trimmed("a", "b");
+    pair.machine("s1").kill();
+    List<String> older = pair.segments("s0");
+    pair.churn(40);
+    pair.world.runFor(5000);
+    pair.machine("s0").kill();
+    for (String name : pair.segments("s0")) {
+      for (int bit = 0; !older.contains(name) && bit < 4; bit++) {
+        pair.machine("s0").disk().flipBit(name, 20, bit);
+      }
+    }
+
+    pair.start("s0");
+    pair.await("the mends", () -> pair.figure("s0", "shard_mends_total") >= Rig.SHARDS);
+
+    pair.start("s1");
+    pair.checkFiles();
+  }
+
+  @Test
+  @KnownBug(
+      value = "a remove repeats its post's words, so none can be written for an unreadable post",
+      failsWith = "[posts that were replaced]")
+  void theyLeaveWhenTheirIdsAreUsedAgain() {
+    damageTheOnlyCopy();
+    rig.log.append(
+        rig.truth.live.values().stream().map(each -> new Write(each.record(), null)).toList());
+    rig.world.runFor(30_000);
+
+    assertThat(rig.swept.size()).as("posts that were replaced").isEqualTo(rig.truth.live.size());
+  }
+
+  /** Gives its disk as it was. */
+  private SimDisk damageTheOnlyCopy() {
+    rig.world.runFor(5000);
+    rig.machine("s0").kill();
+    SimDisk sound = rig.machine("s0").disk().copy();
+    rig.damage("s0", 0, 0.1);
+    rig.start("s0");
+    rig.world.runFor(10_000);
+    assertThat(readablePosts()).isBetween(rig.truth.live.size() - 15, rig.truth.live.size() - 1);
+    return sound;
+  }
+
+  /** Looks all up. An answer must be right. */
+  private int readablePosts() {
+    List<Truth.Draft> posts = List.copyOf(rig.truth.live.values());
+    List<Rig.Heard<List<Stored>>> heard = new ArrayList<>();
+    for (Truth.Draft post : posts) {
+      heard.add(new Rig.Heard<>());
+      rig.client.lookUp(post.id().getBytes(UTF_8), rig.end, heard.getLast());
+    }
+    rig.world.runFor(2500);
+    int readable = 0;
+    for (int i = 0; i < posts.size(); i++) {
+      if (heard.get(i).position >= 0) {
+        assertThat(heard.get(i).answer)
+            .extracting(Stored::record)
+            .containsExactly(posts.get(i).record());
+        readable++;
+      }
+    }
+    return readable;
+  }
+}
