@@ -30,4 +30,5 @@ It concerns subscriptions from before 0.4.0, in a cluster that has no store or g
 | A matcher respells what it loads | A group's copies load at different positions, and would differ from there on |
 | Every copy respells at `finalize` | An engine has only the old words, which have lost the hyphens, `&` and fractions. The typed keywords are on disk, and a step of the feed cannot wait for a disk |
 | New posts carry the old spellings too | Each post would grow for good, and the old `½ zoll` is just `zoll` |
+| `restore` respells the groups' checkpoints | It leaves out upgrades in place. A group that is made again from a whole feed would get the old words back, and until `finalize`, so would a machine that 0.4.0 restores |
 | A record that gives one subscription new words | Sound, and the way to go. Routers must keep the old terms' boxes for copies that replay, an engine must end its batch at the record, and a give-up's remnant may not be rewound past it. Something must also read every subscribe to find the old ones |

@@ -10,6 +10,7 @@
 | What a node has whose disk hangs | Nothing, after 30 s | The planner waits for every node that is up |
 | Whether a copy had met another feed before its restart | It had not, if damage or a trimmed feed kept it from meeting that again | Its checkpoint's runs are compared with the log's |
 | In which gap the chosen copy's lost writes lie | The same gap. A spare with 80 writes of the first recovery was deleted for a copy with 400 of the second | It reads the head of a chosen checkpoint first, and compares gap by gap |
+| Whether the log still has what a paused copy had not saved, once its feed is trimmed | It has, so the heap was dropped | It is saved first. This was only read: in the test the node hears of the leap first, and so saves anyway |
 | What a witness has seen, when a survivor asks | Nothing, so the survivor kept writes that were never committed | The witness stays silent, and the survivor waits and names it |
 
 **When may an unread checkpoint be replaced?** Plain damage must still mend itself, also in a cluster that was once restored.
@@ -24,7 +25,7 @@
 
 `ShardCopy` had five flags, and "unread" was a combination that nobody had named. It now has one `CopyPhase`, and every judgement that can end a copy is in `Custody`.
 
-**Tests.** `FurthestCopyTest.anUnreadCheckpointDoesNotLetAStalerCopyWin`, `UnknownCopyTest`, `ChoosingTest.itIsKeptThoughTheChosenCopyHasMoreOfALaterRecoverysLostWrites` and `DeposedLeaderTest`.
+**Tests.** `FurthestCopyTest.anUnreadCheckpointDoesNotLetAStalerCopyWin`, `UnknownCopyTest`, two cases of `ChoosingTest` and `DeposedLeaderTest`.
 `LeapTest.eachShardHasItsOwnFurthestCopy` had come to ruin both frames of a checkpoint, and so demanded this very guess. It has its text of 0.4.0 again.
 
 **Cost.** A checkpoint that is ruined for good between a leap and the choice needs an operator's step.

@@ -31,7 +31,7 @@ Four cases healed unaided in 0.4.0. Each was looked at again, and none can do so
 
 | Test | What 0.4.0 demanded | Why not |
 |---|---|---|
-| `LeapTest.aFurtherCopyThatReturnsLateChangesNoAnswer`, `aCopyThatWasPassedOverDoesNotWinTheNextRecovery` | That the further copy be replaced | It is alone in having 30 acknowledged posts. The tests still require that the shard answer, and rightly, with no operator |
+| `LeapTest.aFurtherCopyThatReturnsLateChangesNoAnswer`, `aCopyThatWasPassedOverDoesNotWinTheNextRecovery` | That the further copy be replaced | It is alone in having 30 acknowledged posts. But the shard must answer with no operator. After a second recovery it did not, since the planner waited for the held copy to fetch the chosen one. It no longer does |
 | `LeapTest.ifTheChosenCopyIsLostBeforeItIsFetchedTheNextOneWins` | That the next copy win while the chosen one's node is silent | A pause looks the same, and [lost writes](bug-recovery-drops-paused-winner.md) |
 | `RecoveryTest.aCopyOfAnotherHistoryIsReplacedOnlyOnAnOperatorsWord` | That a copy with another checksum be replaced | After a rollback it is the one with the acknowledged writes |
 

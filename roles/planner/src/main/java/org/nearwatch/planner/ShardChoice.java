@@ -47,7 +47,10 @@ final class ShardChoice {
         best.sound()
             && shard.stores().stream()
                 .filter(canKeep)
-                .anyMatch(store -> claims.getOrDefault(store, best).trail() != best.trail());
+                .map(store -> claims.getOrDefault(store, best))
+                // One that was passed over with more is kept for an operator.
+                .anyMatch(
+                    each -> each.trail() != best.trail() && each.lostWrites() <= best.lostWrites());
     return chosen && beingFetched
         ? Optional.empty()
         : Optional.of(

@@ -84,7 +84,7 @@ final class Custody {
   /** Whether all that it has seen is in another copy, or in the feed that follows that. */
   boolean losesNothingTo(ShardCheckpoint other) {
     return hold() == null
-        && !mayHaveSeenAnything()
+        && isKnown()
         && (hearsLog() || isPassedBy(other))
         && (!exceeds(other) || copy.comparison().equalsThatOf(other.trail().name()));
   }
@@ -99,7 +99,9 @@ final class Custody {
     return copy.isSettled()
         && hold() == null
         && !needsToSeeTheChosen()
-        && (copy.phase().isVouched() || (copy.phase().isStuck() && hearsLog()));
+        && isKnown()
+        && hearsLog()
+        && (copy.phase().isVouched() || copy.phase().isStuck());
   }
 
   /** Whether it has lost writes, of which only another node's checkpoint can say who else has. */
@@ -120,6 +122,11 @@ final class Custody {
         && (copy.seen().lostWrites(losses()) > choice.lostWrites()
             || (chosen != null && isOfChoice(chosen) && copy.seen().exceeds(chosen, losses())))
         && !copy.comparison().equalsThatOf(choice.trail());
+  }
+
+  /** A copy that has just been closed may still be saving what it had seen. */
+  private boolean isKnown() {
+    return !mayHaveSeenAnything() && (copy.phase() != CopyPhase.CLOSED || copy.shelf.isIdle());
   }
 
   private boolean mayHaveSeenAnything() {

@@ -577,6 +577,11 @@ final class ShardCopy {
   /** Its reader has ended. If a leap has passed over it, the plan will say where it goes on. */
   void onTrimmed(long oldestPosition) {
     if (oldestPosition > readsAfter()) {
+      if (open != null && isUnsaved()) {
+        // The log may have lost what only this heap has.
+        open.upkeep().saveSoon();
+        open.upkeep().run(position, checksum, trail, ancestry);
+      }
       strand("the log no longer has the feed that follows its checkpoint", oldestPosition);
     } else {
       followers.remove(this);

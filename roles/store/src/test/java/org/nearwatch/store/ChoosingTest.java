@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.testkit.SimDisk;
 
 /** s1 was away during a forced recovery, and has writes that the chosen copy on s0 lacks. */
@@ -120,6 +122,35 @@ class ChoosingTest {
 
     assertThat(Shelf.checkpointed(rig.machine("s1").disk().list())).hasSize(Rig.SHARDS);
     rig.awaitProblem("s1: it keeps its copy");
+  }
+
+  @Test
+  void oneThatWasPausedUntilItsFeedWasTrimmedSavesWhatItHasSeen() {
+    Rig rig = new Rig(1, Rig.SETTINGS.with(Setting.CHECKPOINT_MILLIS, 60_000), _ -> {}, "a", "b");
+    rig.awaitWhole();
+    rig.machine("s0").kill();
+    rig.churn(3);
+    rig.await("a checkpoint", () -> rig.status("s1").durablePosition() >= rig.end);
+    Rig.LogImage survivor = rig.imageOfLog();
+    rig.churn(30);
+    rig.world.runFor(50);
+    rig.machine("s1").setPaused(true);
+    rig.forceRecoveryFrom(survivor);
+    rig.start("s0");
+    rig.replace("s1", "s2");
+    while (rig.oldestPosition() <= rig.end) {
+      IntStream.range(0, 30).forEach(_ -> rig.pad());
+      // A node saves itself when it starts.
+      List.of("s0", "s2").forEach(store -> rig.restartOn(store, rig.machine(store).disk()));
+      rig.world.runFor(1000);
+    }
+
+    rig.machine("s1").setPaused(false);
+    rig.world.runFor(10_000);
+    rig.awaitProblem(NO_OFFER);
+
+    LeapTest.takeBackTo(rig, survivor);
+    rig.await("an answer", rig::answers);
   }
 
   @Test

@@ -7,7 +7,6 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.cluster.Setting;
-import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.testkit.SimDisk;
 
 /** The files from before a forced recovery are the only way back, and hold removed posts too. */
@@ -16,13 +15,7 @@ class KeptFilesTest {
   private static final String COMMAND = "rm -f files/kept-* files/spare-*";
 
   private final Rig rig =
-      new Rig(
-          1,
-          Settings.DEFAULTS
-              .with(Setting.STORE_SHARDS, Rig.SHARDS)
-              .with(Setting.ERASE_SECONDS, ERASE_MILLIS / 1000),
-          _ -> {},
-          "a");
+      new Rig(1, Rig.SETTINGS.with(Setting.ERASE_SECONDS, ERASE_MILLIS / 1000), _ -> {}, "a");
   private Rig.LogImage better;
 
   @BeforeEach

@@ -160,6 +160,7 @@ class LeapTest {
     rig.world.runFor(10_000);
     assertThat(rig.figure("s0", "copies_fetched_total")).isZero();
     rig.awaitProblem("s1: it keeps its copy");
+    rig.await("an answer", rig::answers);
 
     rig.giveUpCopies("s1", 0, 1, 2, 3);
     checkEachAndGoOn(rig);

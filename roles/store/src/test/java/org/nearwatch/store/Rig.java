@@ -76,6 +76,8 @@ final class Rig {
   static final int SHARDS = 4;
   static final Address USER = new Address("user", 1);
   static final long LIMIT_MILLIS = 90_000;
+  static final Settings SETTINGS =
+      Settings.DEFAULTS.with(Setting.STORE_SHARDS, SHARDS).with(Setting.CHECKPOINT_MILLIS, 2000);
   static final StoreSizes SMALL = new StoreSizes(16 << 10, 1 << 20, 600_000);
 
   /** How a call has ended. */
@@ -135,7 +137,7 @@ final class Rig {
   }
 
   Rig(long seed, int shards, Consumer<Rig> prepare, String... hosts) {
-    this(seed, Settings.DEFAULTS.with(Setting.STORE_SHARDS, shards), prepare, hosts);
+    this(seed, SETTINGS.with(Setting.STORE_SHARDS, shards), prepare, hosts);
   }
 
   Rig(long seed, Settings settings, Consumer<Rig> prepare, String... hosts) {
@@ -158,7 +160,6 @@ final class Rig {
             settings
                 .with(Setting.RETENTION_BYTES, 0)
                 .with(Setting.RETRY_WINDOW_POSITIONS, 1000)
-                .with(Setting.CHECKPOINT_MILLIS, 2000)
                 .with(Setting.DISK_RESERVE_BYTES, 1 << 20));
     log = new SimLog(world, spec);
     log.witness((tick, _) -> tick.forEach(this::witness));

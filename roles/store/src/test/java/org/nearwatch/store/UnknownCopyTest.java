@@ -3,10 +3,14 @@ package org.nearwatch.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.testkit.SimDisk;
 
@@ -132,6 +136,54 @@ class UnknownCopyTest {
     }
 
     assertThat(rig.askWitnesses(behind).silent()).containsExactly(rig.machine("s1").address());
+  }
+
+  static IntStream seeds() {
+    return IntStream.rangeClosed(1, Integer.getInteger("store.seeds", 4));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theFurthestCopyWinsWhateverReadsAndWritesFailMeanwhile(int seed) throws IOException {
+    Rig three = new Rig(seed, "a", "b", "c");
+    SplittableRandom dice = new SplittableRandom(seed);
+    three.awaitWhole();
+    three.churn(300);
+    three.trimPast(three.end);
+    for (int round = 0; round < 2; round++) {
+      Rig.LogImage survivor = three.imageOfLog();
+      int first = dice.nextInt(3);
+      List<String> stale = List.of("s" + first, "s" + (first + 1) % 3);
+      stale.forEach(store -> LeapTest.leaveBehind(three, store));
+      stale.forEach(
+          store -> three.machine(store).disk().failReads(dice.nextBoolean() ? "shard-" : null));
+      three.forceRecoveryFrom(survivor);
+      stale.forEach(three::start);
+      for (int fault = 0; fault < 25; fault++) {
+        String store = "s" + dice.nextInt(3);
+        SimDisk disk = three.machine(store).disk();
+        switch (dice.nextInt(8)) {
+          case 0 -> disk.failReads("shard-");
+          case 1 -> disk.failReads("shard-" + dice.nextInt(Rig.SHARDS) + "-");
+          case 2 -> disk.setCapacityBytes(disk.usedBytes());
+          case 3, 4 -> three.restartOn(store, disk);
+          default -> mend(disk);
+        }
+        three.world.runFor(dice.nextInt(dice.nextInt(4) == 0 ? 12_000 : 300));
+        if (dice.nextInt(4) == 0) {
+          var _ = three.answers();
+        }
+      }
+      three.stores.keySet().forEach(store -> mend(three.machine(store).disk()));
+      three.churn(3);
+      LeapTest.checkEachAndGoOn(three);
+      three.checkFiles();
+    }
+  }
+
+  private static void mend(SimDisk disk) {
+    disk.failReads(null);
+    disk.setCapacityBytes(SimDisk.AMPLE_BYTES);
   }
 
   private void ruinCheckpoint(String store) {
