@@ -867,6 +867,7 @@ components:
       properties:
         key: { $ref: "#/components/schemas/OptionalName" }
         since: { oneOf: [{ $ref: "#/components/schemas/Position" }, { type: "null" }], description: Refuses this claim if the source was claimed after it. }
+        age_ms: { type: [integer, "null"], minimum: 0, maximum: 1000000000000, description: How long ago the job began. }
     BatchLine:
       unevaluatedProperties: false
       properties:
@@ -952,6 +953,7 @@ components:
         source: { type: string }
         epoch: { $ref: "#/components/schemas/Position" }
         position: { $ref: "#/components/schemas/Position", description: "Of a read: the feed's end." }
+        age_ms: { type: integer, minimum: 0, maximum: 1000000000000, description: "Of a read: no job that has claimed the source began less long ago." }
         duplicate: { const: true }
     BatchAnswer:
       oneOf:

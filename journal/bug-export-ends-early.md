@@ -13,7 +13,7 @@ A page of GeoJSON with `exceededTransferLimit` was taken for the whole list too.
 
 **Cost.** One more pass over the file. A night with a real mass sale needs `--max-withdrawals`.
 
-**Left.** A plain table or JSON lines that loses only its last few rows. That cannot be told from their sale.
+**Left.** A plain table or JSON lines that loses only its last few rows. That [cannot always be told](bug-table-loses-last-rows.md) from their sale.
 
 **A tester of the fix** withdrew 190 of 1,000 in three more ways. One old listing that had moved to the top hid the missing tail, so the tail now begins after the furthest rows that are still neighbours. Rows in no fixed order have no tail, so there all missing ids count, against all new ones.
 And the footer of the first of two queries passed for proof (`LoadPlanTest.aCutShowsAlthoughRowsHaveMovedOrAFooterEndsTheFirstOfTwoTables`). An unordered export with many sales and few new rows now needs an option.

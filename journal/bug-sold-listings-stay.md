@@ -15,4 +15,4 @@ A night in doubt writes nothing. That is not enough, since an outage stops a loa
 **Cost.** A row with no id now holds up that night's new listings too.
 
 **A tester of the fix** found three more. An expired row whose sale had blanked its location was rejected, and stayed; now only its id and expiry are read. A live feed rejected later edits of an id, by a rule that is meant for one export (`LoadPlanTest.anExpiredRowNeedsNoOtherGoodValue` and `aLiveFeedEditsAndSellsWhatItHasListed`).
-The third is open: a restore brings back listings that the ledger has forgotten (`aLoadWithdrawsWhatARestoreHasBroughtBack`). It would have to keep withdrawn ids with their positions. That was not tried.
+The third was that [a restore brought back listings](bug-restore-revives-sold-listings.md) which the ledger had forgotten.

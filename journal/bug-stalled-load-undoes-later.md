@@ -17,5 +17,4 @@ A live feed on a pipe claims nothing unless it is given a `--source`, or each ni
 
 **Left.** The load that begins last wins, even if it is given the older file.
 
-**A tester of the fix** showed that it is really the load that the cluster answers last: one that waited on a paused gateway claimed after its successor had ended. A load now refuses if its ledger gained a load while it claimed.
-Without a ledger this is open, since a claim has no time to compare with. Refusing after any slow claim would fail sound loads on busy machines. See the two tests `LoadPlanTest.aLoadThatWaitsForItsClaim…`.
+**A tester of the fix** showed that it is really the load that the cluster answers last: one that waited on a paused gateway claimed after its successor had ended. See [that bug](bug-older-load-claims-last.md).

@@ -30,4 +30,4 @@ A column such as `exported_at` does change, so only the user can say that it is 
 
 I had guessed at half of that. There is one `GET` for each row, 64 at a time, and the loader and the cluster together use four times the processor time. A call that reads many posts at once should give most of it back.
 
-**A tester of the fix** added times in `data`, JSON inside a cell, and an attribute's text that gains `.0` or another form of accent. `72.50` for `72.5` in a column that is no price still alerts, for the reason above.
+**A tester of the fix** added times in `data`, JSON inside a cell, and an attribute's text that gains `.0` or another form of accent. `72.50` for `72.5` in a column that is no price [needed more](bug-last-zero-alerts.md).

@@ -6,9 +6,11 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,7 @@ import org.nearwatch.client.Claim;
 import org.nearwatch.client.Json;
 import org.nearwatch.client.Match;
 import org.nearwatch.client.Nearwatch;
+import org.nearwatch.client.NearwatchException;
 import org.nearwatch.client.Receipt;
 import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.Keeping;
@@ -30,16 +33,27 @@ interface Destination {
 
   CompletableFuture<Receipt> withdraw(String id) throws InterruptedException;
 
-  /** The fields of the live post with this id, as they were spelled. Any thread may ask. */
-  Optional<ObjectNode> livePost(String id) throws InterruptedException;
+  /** A live post, with its fields as they were spelled. */
+  record Live(long position, ObjectNode fields) {}
+
+  /** Any thread may ask. */
+  Optional<Live> livePost(String id) throws InterruptedException;
 
   Instant time() throws InterruptedException;
 
   /**
    * Makes its puts and withdrawals fail once anybody claims the source again. Says whether the
    * cluster can see to that.
+   *
+   * @throws IOException if a load that began later has claimed it
    */
-  boolean claim(String source) throws InterruptedException;
+  boolean claim(String source) throws IOException, InterruptedException;
+
+  /**
+   * A number that changes with each restore and forced recovery. Only a cluster that has enforced
+   * the {@link #claim} can tell.
+   */
+  OptionalLong era() throws InterruptedException;
 
   final class Cluster implements Destination {
     private final Nearwatch client;
@@ -50,9 +64,29 @@ interface Destination {
     }
 
     @Override
-    public boolean claim(String source) throws InterruptedException {
-      claim = client.claim(source);
+    public boolean claim(String source) throws IOException, InterruptedException {
+      var began = Instant.ofEpochMilli(ManagementFactory.getRuntimeMXBean().getStartTime());
+      try {
+        claim = client.claim(source, began);
+      } catch (NearwatchException refusal) {
+        if (refusal.isFenced()) {
+          throw new IOException(
+              "a later load has begun, or the cluster was restored, so nothing was sent; load this"
+                  + " file again only if it is the newest export, and give different exports each"
+                  + " their own --source",
+              refusal);
+        }
+        throw refusal;
+      }
       return claim.isEnforced();
+    }
+
+    /** Either counts as a claim of every source, so of one that nobody claims too. */
+    @Override
+    public OptionalLong era() throws InterruptedException {
+      return claim == null || !claim.isEnforced()
+          ? OptionalLong.empty()
+          : OptionalLong.of(client.call("GET", "/v1/sources/load:none").required("epoch").asLong());
     }
 
     @Override
@@ -72,10 +106,10 @@ interface Destination {
     }
 
     @Override
-    public Optional<ObjectNode> livePost(String id) throws InterruptedException {
+    public Optional<Live> livePost(String id) throws InterruptedException {
       // No path can name the ids that are dots.
       return (Ids.canBeStored(id) && !id.matches("\\.\\.?"))
-          ? client.livePost(id).map(Cluster::fieldsOf)
+          ? client.livePost(id).map(post -> new Live(post.position(), fieldsOf(post)))
           : Optional.empty();
     }
 
@@ -140,7 +174,12 @@ interface Destination {
     }
 
     @Override
-    public Optional<ObjectNode> livePost(String id) {
+    public OptionalLong era() {
+      return OptionalLong.empty();
+    }
+
+    @Override
+    public Optional<Live> livePost(String id) {
       return Optional.empty();
     }
 

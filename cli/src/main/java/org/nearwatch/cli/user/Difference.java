@@ -3,7 +3,6 @@ package org.nearwatch.cli.user;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.text.Normalizer;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
@@ -27,10 +26,6 @@ final class Difference {
     }
   }
 
-  /** A data frame writes a whole column so, once one of its cells is empty or has decimals. */
-  private static final Pattern WHOLE = Pattern.compile("-?(?:0|[1-9]\\d{0,14})(?:\\.00?)?");
-
-  private static final Pattern AMOUNT = Pattern.compile("-?\\d{1,15}(?:\\.\\d\\d?)?");
   private static final Pattern TRUTH = Pattern.compile("(?i)true|false");
 
   /** Any double can be written in this many. */
@@ -38,7 +33,10 @@ final class Difference {
 
   final List<Change> changes = new ArrayList<>();
 
-  Difference(ObjectNode row, ObjectNode live) {
+  private final DecimalColumns decimals;
+
+  Difference(ObjectNode row, ObjectNode live, DecimalColumns decimals) {
+    this.decimals = decimals;
     JsonNode now = treeOf(row);
     JsonNode before = treeOf(live);
     for (String field : namesIn(now, before)) {
@@ -91,7 +89,7 @@ final class Difference {
         && plain(now.asText()).replaceFirst("^(\\d+)\\.0$", "$1").equals(before.textValue());
   }
 
-  private static boolean isSameData(String name, JsonNode one, JsonNode other) {
+  private boolean isSameData(String name, JsonNode one, JsonNode other) {
     if (one.isObject() && other.isObject()) {
       return namesIn(one, other).stream()
           .allMatch(member -> isSameData(member, one.path(member), other.path(member)));
@@ -105,11 +103,9 @@ final class Difference {
     return one.equals(other) || isSameNumber(one, other) || (isNone(one) && isNone(other));
   }
 
-  /** The versions 1.1 and 1.10 differ, but those prices do not. */
-  private static boolean isSameCell(String name, String one, String other) {
-    Pattern number = AttributeColumns.isPrice(name) ? AMOUNT : WHOLE;
-    if (number.matcher(one).matches() && number.matcher(other).matches()) {
-      return new BigDecimal(one).compareTo(new BigDecimal(other)) == 0;
+  private boolean isSameCell(String name, String one, String other) {
+    if (decimals.areSame(name, one, other)) {
+      return true;
     } else if (one.startsWith("{") && other.startsWith("{") && !one.equals(other)) {
       try {
         return isSameData(name, Json.parse(one, Json::tree), Json.parse(other, Json::tree));
@@ -172,7 +168,7 @@ final class Difference {
   }
 
   /** The fields hold their JSON as it was spelled. */
-  private static JsonNode treeOf(ObjectNode fields) {
+  static JsonNode treeOf(ObjectNode fields) {
     try {
       return Json.parse(Json.line(fields), Json::tree);
     } catch (IOException e) {

@@ -24,6 +24,7 @@ final class EarlierExport {
   final BitSet shared = new BitSet();
 
   Ending.Mark mark = Ending.Mark.NOTHING;
+  LastRows.Habit habit = LastRows.Habit.UNKNOWN;
   private final Export today;
   private int tailFrom;
   private int lastNumber = Export.ABSENT;
@@ -34,9 +35,18 @@ final class EarlierExport {
     this.today = today;
   }
 
-  static EarlierExport ofLedger(Path entry, Export today) throws IOException {
+  static EarlierExport ofLedger(Path entry, Export today) throws IOException, InterruptedException {
     var earlier = new EarlierExport(today);
-    earlier.mark = LoadLedger.read(entry, id -> earlier.add(0, id));
+    var ids =
+        new LoadLedger.Visitor() {
+          @Override
+          public void id(String id) {
+            earlier.add(0, id);
+          }
+        };
+    LoadLedger.Shape shape = LoadLedger.read(entry, ids).shape();
+    earlier.mark = shape.mark();
+    earlier.habit = shape.habit();
     return earlier;
   }
 

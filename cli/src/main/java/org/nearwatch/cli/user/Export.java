@@ -18,6 +18,8 @@ import org.nearwatch.client.Json;
 final class Export {
   static final int ABSENT = -1;
 
+  final DecimalColumns decimals = new DecimalColumns();
+
   private final Destination destination;
   private final Instant began = Instant.now().truncatedTo(ChronoUnit.SECONDS);
   private @Nullable Instant agreedTime;
@@ -39,6 +41,7 @@ final class Export {
 
   void add(String id, Rows.Row row) throws InterruptedException {
     int number = enter(id);
+    decimals.see(row.fields());
     if (!running.get(number) && !hasExpired(row)) {
       running.set(number);
       contents.set(number, contentOf(row));

@@ -1,5 +1,6 @@
 package org.nearwatch.cli.user;
 
+import java.util.concurrent.ConcurrentSkipListSet;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayDeque;
 import java.util.Optional;
@@ -7,7 +8,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 
 /** Reads live posts by id, many at a time. */
@@ -29,6 +29,11 @@ final class LivePosts {
 
   /** The fields of the live post. It waits while too many are being read. */
   CompletableFuture<Optional<ObjectNode>> lookUp(String id) throws InterruptedException {
+    return read(id).thenApply(post -> post.map(Destination.Live::fields));
+  }
+
+  private CompletableFuture<Optional<Destination.Live>> read(String id)
+      throws InterruptedException {
     room.acquire();
     return CompletableFuture.supplyAsync(
         () -> {
@@ -45,15 +50,34 @@ final class LivePosts {
 
   /** Those of the ids that have one. */
   Set<String> among(Set<String> ids) throws InterruptedException {
-    Set<String> found = ConcurrentHashMap.newKeySet();
-    Queue<CompletableFuture<?>> asked = new ArrayDeque<>();
+    var search = new Search();
     for (String id : ids) {
-      asked.add(lookUp(id).thenAccept(post -> post.ifPresent(_ -> found.add(id))));
+      search.add(id, Long.MAX_VALUE);
+    }
+    return search.found();
+  }
+
+  /** Finds the live ones among any number of ids. */
+  final class Search {
+    private final Set<String> found = new ConcurrentSkipListSet<>();
+    private final Queue<CompletableFuture<?>> asked = new ArrayDeque<>();
+
+    /** A post that was stored after {@code storedBy} does not count. */
+    void add(String id, long storedBy) throws InterruptedException {
+      asked.add(
+          read(id)
+              .thenAccept(
+                  post ->
+                      post.filter(live -> live.position() <= storedBy)
+                          .ifPresent(_ -> found.add(id))));
       if (asked.size() > AT_ONCE) {
         asked.remove().join();
       }
     }
-    asked.forEach(CompletableFuture::join);
-    return found;
+
+    Set<String> found() {
+      asked.forEach(CompletableFuture::join);
+      return found;
+    }
   }
 }

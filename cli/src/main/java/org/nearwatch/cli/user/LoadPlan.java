@@ -1,5 +1,6 @@
 package org.nearwatch.cli.user;
 
+import static java.util.Comparator.comparingInt;
 import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -10,6 +11,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.cli.user.EarlierExport.Gone;
 import org.nearwatch.cli.user.Ending.Mark;
@@ -26,9 +28,6 @@ final class LoadPlan implements Rows.Sink {
 
   /** More than one in this many is unusual. */
   private static final int USUAL_SHARE = 5;
-
-  /** Where the newest rows come first, about as many leave at the end as have come at the top. */
-  private static final int LEAVING_FOR_EACH_NEW = 3;
 
   private static final int MOST_LINES = 10;
 
@@ -51,6 +50,7 @@ final class LoadPlan implements Rows.Sink {
   /** The ids that are gone or have expired. */
   private final Set<String> leaving = new HashSet<>();
 
+  private LastRows.Habit habit = LastRows.Habit.UNKNOWN;
   private boolean hasGoodRow;
   private int lastId;
   private int lastListing = Export.ABSENT;
@@ -74,7 +74,7 @@ final class LoadPlan implements Rows.Sink {
   }
 
   /** Throws a {@link Refusal} for what the user must mend, and leaves the rest in the doubts. */
-  void make() throws IOException, InterruptedException {
+  void make(long era) throws IOException, InterruptedException {
     file.rows().into(this);
     if (options.withdrawsAbsent()) {
       refuseUnknownIds();
@@ -88,8 +88,19 @@ final class LoadPlan implements Rows.Sink {
     if (reader.marks().rows == null) {
       judgeEnding();
     }
-    judgeWithdrawals(
-        live.areKnown() ? live.among(leaving) : gone.stream().map(Gone::id).collect(toSet()));
+    Set<String> withdrawn =
+        live.areKnown() ? live.among(leaving) : gone.stream().map(Gone::id).collect(toSet());
+    judgeWithdrawals(withdrawn);
+    earlier.stream()
+        .max(comparingInt(each -> each.shared.cardinality()))
+        .ifPresent(nearest -> habit = lastRowsOf(nearest, withdrawn).habit());
+    if (ledger != null && live.areKnown()) {
+      addReturned(ledger, era);
+    }
+  }
+
+  LoadLedger.Shape shape() {
+    return new LoadLedger.Shape(file.ending().mark(), habit);
   }
 
   @Override
@@ -212,7 +223,7 @@ final class LoadPlan implements Rows.Sink {
 
   private boolean isCutFromLivePost(Rows.Row row) throws InterruptedException {
     ObjectNode post = live.lookUp(String.valueOf(row.id())).join().orElse(null);
-    return post != null && new Difference(row.fields(), post).mayBeACut();
+    return post != null && new Difference(row.fields(), post, today.decimals).mayBeACut();
   }
 
   private void mayBeCut(String sign) {
@@ -234,13 +245,13 @@ final class LoadPlan implements Rows.Sink {
     } else if (reader.marks().rows == null
         && (!file.ending().mark().provesWhole() || endedBefore(Mark.LATER_FOOTER))) {
       for (EarlierExport each : earlier) {
-        long last = each.tail().stream().filter(one -> withdrawn.contains(one.id())).count();
-        if (last > usualTail(each)) {
+        LastRows last = lastRowsOf(each, withdrawn);
+        if (last.count > (mayHaveDied(each) ? 0 : last.usual())) {
           doubts.add(
               what
                   + ", and %,d %s, as if this one had ended early"
                       .formatted(
-                          last,
+                          last.count,
                           each.hasTodaysOrder()
                               ? "are the last of the export before"
                               : "is far more than are new"),
@@ -262,17 +273,41 @@ final class LoadPlan implements Rows.Sink {
     return known.cardinality();
   }
 
-  /** How many of an earlier export's last ids may well be gone. */
-  private long usualTail(EarlierExport before) {
-    BitSet shared = before.shared;
-    if ((lastRow == null && !shared.get(lastId)) || file.text().endsWithABlock()) {
-      // Its writer may have ended with an error message, or died between two writes.
-      return 0;
-    } else if (!before.hasTodaysOrder()) {
-      return FEW + LEAVING_FOR_EACH_NEW * ((long) today.size() - shared.cardinality());
+  /** Whether the file's writer may have ended with an error message, or died between two writes. */
+  private boolean mayHaveDied(EarlierExport before) {
+    return (lastRow == null && !before.shared.get(lastId)) || file.text().endsWithABlock();
+  }
+
+  private LastRows lastRowsOf(EarlierExport before, Set<String> withdrawn) {
+    return new LastRows(before, today, lastListing + 1, withdrawn);
+  }
+
+  /**
+   * Adds the listings that were withdrawn in another era, and are live again. They count toward no
+   * limit, since a load has judged them. One that was stored since is somebody else's.
+   */
+  private void addReturned(LoadLedger from, long now) throws IOException, InterruptedException {
+    LivePosts.Search returned = live.new Search();
+    LongPredicate isPast = era -> era != now || now == LoadLedger.NO_ERA;
+    var withdrawals =
+        new LoadLedger.Visitor() {
+          @Override
+          public void withdrawal(String id, long position, long era) throws InterruptedException {
+            if (isPast.test(era) && today.numberOf(id) == Export.ABSENT) {
+              returned.add(id, position);
+            }
+          }
+        };
+    for (Path entry : from.entries()) {
+      LoadLedger.Summary summary = LoadLedger.read(entry, withdrawals);
+      if (summary.hasDropped() && isPast.test(summary.era())) {
+        reader
+            .columns()
+            .note(
+                "the ledger has only its last %,d withdrawals; if the cluster was restored from before those, give that time's export as --previous, once"
+                    .formatted(LoadLedger.MOST_WITHDRAWALS));
+      }
     }
-    long newAtTop = shared.isEmpty() ? 0 : shared.nextSetBit(0);
-    long newAtEnd = Math.max(0, lastListing + 1 - shared.length());
-    return FEW + LEAVING_FOR_EACH_NEW * (newAtTop + newAtEnd);
+    returned.found().stream().filter(leaving::add).forEach(id -> gone.add(new Gone(0, id)));
   }
 }

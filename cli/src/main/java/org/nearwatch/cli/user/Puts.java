@@ -27,6 +27,7 @@ final class Puts implements AutoCloseable {
 
   private final Destination destination;
   private final LivePosts live;
+  private final DecimalColumns decimals;
   private final List<String> ignored;
   private final ExecutorService sender =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory());
@@ -36,9 +37,10 @@ final class Puts implements AutoCloseable {
 
   private long compared;
 
-  Puts(Destination destination, LivePosts live, List<String> ignored) {
+  Puts(Destination destination, LivePosts live, DecimalColumns decimals, List<String> ignored) {
     this.destination = destination;
     this.live = live;
+    this.decimals = decimals;
     this.ignored = ignored.stream().map(ColumnMapping::plain).toList();
   }
 
@@ -59,7 +61,8 @@ final class Puts implements AutoCloseable {
 
   private boolean isSame(ObjectNode row, ObjectNode post) {
     List<Change> changes =
-        new Difference(row, post).changes.stream().filter(each -> !isIgnored(each)).toList();
+        new Difference(row, post, decimals)
+            .changes.stream().filter(each -> !isIgnored(each)).toList();
     compared++;
     if (changes.stream().allMatch(Change::isOfData) && editsOfData.size() < MOST_COLUMNS) {
       changes.forEach(each -> editsOfData.merge(each.name(), 1, Integer::sum));

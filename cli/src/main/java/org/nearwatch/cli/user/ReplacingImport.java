@@ -3,8 +3,9 @@ package org.nearwatch.cli.user;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.client.Receipt;
 
 /**
  * Makes the live posts equal an export. Once its {@link LoadPlan} has no doubts, it puts each row
@@ -26,6 +27,7 @@ final class ReplacingImport extends Import {
   /** Null for a live feed, of which only the rows so far are known. */
   private @Nullable LoadPlan plan;
 
+  private long era = LoadLedger.NO_ERA;
   private boolean hasClaimed;
   private volatile boolean isComplete;
 
@@ -43,33 +45,24 @@ final class ReplacingImport extends Import {
     this.source = source;
     today = new Export(destination);
     live = new LivePosts(destination);
-    puts = new Puts(destination, live, options.ignored);
+    puts = new Puts(destination, live, today.decimals, options.ignored);
   }
 
-  /**
-   * It claims before it reads, or a load that froze while it read could claim after its successor.
-   * A pipe may be a live feed, which must neither stop a nightly load nor be stopped by one.
-   */
+  /** A pipe may be a live feed, which must neither stop a nightly load nor be stopped by one. */
   @Override
   int run(Path file) throws IOException, InterruptedException {
-    List<Path> known = options.ledger == null ? List.of() : LoadLedger.filesIn(options.ledger);
     if (!isPipe(file) || needsWholeFile() || options.source != null) {
       claim();
-    }
-    if (options.ledger != null && LoadLedger.hasNewLoad(options.ledger, known)) {
-      throw new IOException(
-          "another load began while this one waited for the cluster, so nothing was sent; load the"
-              + " newest export again");
     }
     return super.run(file);
   }
 
   @Override
-  public void awaitWholeFile() throws InterruptedException {
+  public void awaitWholeFile() throws IOException, InterruptedException {
     claim();
   }
 
-  private void claim() throws InterruptedException {
+  private void claim() throws IOException, InterruptedException {
     if (!hasClaimed && !destination.claim(source)) {
       err.println(
           "this load is not fenced, since the cluster's upgrade to 0.5.0 is not finalized; let no"
@@ -92,14 +85,15 @@ final class ReplacingImport extends Import {
   public void prepare(Rows.Checked file) throws IOException, InterruptedException {
     try (LoadLedger opened = options.ledger == null ? null : new LoadLedger(options.ledger)) {
       plan = new LoadPlan(file, reader, today, opened, options, live);
-      plan.make();
+      era = opened == null ? era : destination.era().orElse(LoadLedger.NO_ERA);
+      plan.make(era);
       // A dry run goes on, since its lines are how the user checks the export.
       if (!isDry || file.ending().rows() == 0) {
         plan.doubts.raise();
       }
       file.text().requireAtRest();
       if (opened != null && !isDry) {
-        opened.commit(file.ending().mark());
+        opened.commit(plan.shape());
         ledger = opened;
       }
     }
@@ -137,6 +131,9 @@ final class ReplacingImport extends Import {
       }
       outcomes.addExpired(rows, row.line(), id, destination.withdraw(id));
     } else {
+      if (plan == null) {
+        today.decimals.see(row.fields());
+      }
       outcomes.add(rows, row, puts.send(id, row.fields()));
     }
   }
@@ -146,7 +143,7 @@ final class ReplacingImport extends Import {
     if (plan != null) {
       outcomes.await();
       for (EarlierExport.Gone each : plan.gone) {
-        outcomes.addWithdrawal(each.line(), each.id(), destination.withdraw(each.id()));
+        outcomes.addWithdrawal(each.line(), each.id(), withdrawGone(each.id()));
       }
       plan.doubts.raise();
     }
@@ -154,10 +151,23 @@ final class ReplacingImport extends Import {
     puts.restlessColumns().forEach(note -> err.println(Typed.printable(note)));
     if (outcomes.hasWithdrawnAll()) {
       if (ledger != null) {
-        ledger.forgetEarlierLoads();
+        ledger.replaceEarlierLoads(era, today, LoadLedger.MOST_WITHDRAWALS);
       }
       isComplete = true;
     }
+  }
+
+  private CompletableFuture<Receipt> withdrawGone(String id) throws InterruptedException {
+    LoadLedger kept = ledger;
+    return destination
+        .withdraw(id)
+        .thenApply(
+            receipt -> {
+              if (kept != null) {
+                kept.addWithdrawal(id, receipt.position());
+              }
+              return receipt;
+            });
   }
 
   @Override

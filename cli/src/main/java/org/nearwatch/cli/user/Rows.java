@@ -43,7 +43,7 @@ record Rows(ColumnMapping columns, SyntaxMarks marks) {
     }
 
     /** Comes once a pipe has shown that it is no live feed, and before the rest is read. */
-    default void awaitWholeFile() throws InterruptedException {}
+    default void awaitWholeFile() throws IOException, InterruptedException {}
 
     /** Whether the row's id and expiry are all that counts of it. */
     default boolean isWithdrawal(Row row) throws InterruptedException {

@@ -350,9 +350,6 @@ class LoadPlanTest {
   }
 
   @Test
-  @KnownBug(
-      value = "with no ledger, the load that reaches the cluster last wins",
-      failsWith = "the later load's post")
   void aLoadThatWaitsForItsClaimYieldsToALaterOneWithoutALedger() throws Exception {
     assertLaterLoadWins();
   }
@@ -365,9 +362,6 @@ class LoadPlanTest {
   }
 
   @Test
-  @KnownBug(
-      value = "a ledger forgets withdrawals that a restore undoes",
-      failsWith = "the posts after a restore")
   void aLoadWithdrawsWhatARestoreHasBroughtBack() throws Exception {
     String ledger = "--ledger=" + Files.createDirectory(folder.resolve("ledger"));
     assertThat(load(table(0, 2), ledger)).isZero();
@@ -376,6 +370,83 @@ class LoadPlanTest {
     site.posts.putAll(backup);
     assertThat(load(table(1, 2), ledger)).isZero();
     assertThat(site.posts).as("the posts after a restore").containsOnlyKeys("n1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void weeksOfSalesThatReturnNeedNoOptionAndSpareWhatWasListedSince(boolean canFence)
+      throws Exception {
+    site.canFence = canFence;
+    String ledger = loadInTurn(table(0, 100));
+    var backup = Map.copyOf(site.posts);
+    for (int sold = 10; sold <= 50; sold += 10) {
+      assertThat(load(table(sold, 100), ledger)).isZero();
+    }
+    site.posts.putAll(backup);
+    assertThat(load(table(1, 2).replace("car", "van"), "--source=other")).isZero();
+    String tonight = table(0, 1) + rows(ROW, 50, 100);
+    site.writesLeft = 60;
+    assertThat(load(tonight, ledger)).isOne();
+    site.writesLeft = Long.MAX_VALUE;
+
+    assertThat(load(tonight, ledger)).as("%s", site.err).isZero();
+
+    assertThat(site.posts).hasSize(52).containsKeys("n0", "n1");
+    site.reads = 0;
+    assertThat(load(tonight, ledger)).isZero();
+    assertThat(site.reads).as("sold ones are read only in doubt").isEqualTo(canFence ? 51 : 100);
+  }
+
+  @Test
+  void aLedgerThatHasDroppedItsOldestWithdrawalsSaysSoAfterARestore() throws Exception {
+    String option = loadInTurn(table(0, 4));
+    var backup = Map.copyOf(site.posts);
+    assertThat(load(table(1, 4), option)).isZero();
+    assertThat(load(table(2, 4), option)).isZero();
+    try (var ledger = new LoadLedger(folder.resolve("ledger"))) {
+      ledger.commit(new LoadLedger.Shape(Ending.Mark.END_OF_ROW, LastRows.Habit.UNKNOWN));
+      ledger.replaceEarlierLoads(0, new Export(site), 1);
+    }
+    site.posts.putAll(backup);
+    assertThat(load(table(2, 4), option)).isZero();
+    assertThat(site.posts).containsOnlyKeys("n0", "n2", "n3");
+    assertThat(site.err.toString()).contains("the ledger has only its last");
+  }
+
+  @Test
+  void anExportThatGrowsAtItsEndShowsTheLossOfOneOldRow() throws Exception {
+    String ledger = loadInTurn(table(0, 100), table(0, 110), table(0, 110));
+    assertThat(refusalOf(table(3, 109), ledger)).contains("1 are the last");
+    assertThat(load(table(3, 108) + rows(ROW, 110, 112), ledger)).isZero();
+  }
+
+  @Test
+  void newRowsAtTheTopExcuseLastOnesOnlyIfTheExportShedsThem() throws Exception {
+    String ledger = loadInTurn(table(100, 1000), table(70, 1000));
+    assertThat(refusalOf(table(40, 998), ledger)).contains("2 are the last");
+    assertThat(load(table(40, 999), ledger)).isZero();
+    assertThat(load(table(30, 980), ledger, "--max-withdrawals=19")).isZero();
+    assertThat(load(table(20, 980), ledger)).isZero();
+    assertThat(load(table(10, 960), ledger)).isZero();
+  }
+
+  /** {@link #anOrdinaryNightNeedsNoOption} has the same two files, and there the rows were sold. */
+  @Test
+  @KnownBug(
+      value = "a plain table that has lost its last rows can be the very file of a night's sales",
+      failsWith = "the listings that are for sale")
+  void aTableThatHasLostItsLastFewRowsWithdrawsNone() throws Exception {
+    var _ = load(table(0, 95), loadFirst(table(0, 100)));
+    assertThat(site.posts).as("the listings that are for sale").hasSize(100);
+  }
+
+  /** Gives the option that names their ledger. */
+  private String loadInTurn(String... exports) throws Exception {
+    String ledger = "--ledger=" + Files.createDirectory(folder.resolve("ledger"));
+    for (String export : exports) {
+      assertThat(load(export, ledger)).as("%s", site.err).isZero();
+    }
+    return ledger;
   }
 
   private static String table(int from, int to) {

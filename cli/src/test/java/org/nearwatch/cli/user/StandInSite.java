@@ -10,9 +10,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -46,6 +51,22 @@ final class StandInSite implements Destination {
   private final DryRun checks = new DryRun();
   private final Path folder;
   private int files;
+
+  /** Of every post that was ever stored. */
+  private final IdentityHashMap<ObjectNode, Long> positions = new IdentityHashMap<>();
+
+  /** Of those that were withdrawn in this era. If one is live, the site has been restored. */
+  private final Set<Long> removed = new HashSet<>();
+
+  private long position;
+  private long era;
+  private int loads;
+
+  /** For each source, the number of the latest load that has claimed it. */
+  private final Map<String, Integer> holders = new HashMap<>();
+
+  /** How often a post has been read. */
+  int reads;
 
   StandInSite(Path folder) {
     this.folder = folder;
@@ -93,6 +114,7 @@ final class StandInSite implements Destination {
             return new Receipt(id, 1, true, 0, false, lifeEnd);
           }
           posts.put(id, fields);
+          positions.put(fields, ++position);
           alerts.add(id);
           return new Receipt(id, 1, false, live == null ? 0 : 1, false);
         });
@@ -105,7 +127,14 @@ final class StandInSite implements Destination {
 
   @Override
   public CompletableFuture<Receipt> withdraw(String id) {
-    return write(() -> new Receipt(id, 1, false, 0, posts.remove(id) != null));
+    return write(
+        () -> {
+          ObjectNode post = posts.remove(id);
+          if (post != null) {
+            removed.add(positionOf(post));
+          }
+          return new Receipt(id, ++position, false, 0, post != null);
+        });
   }
 
   private synchronized CompletableFuture<Receipt> write(Supplier<Receipt> effect) {
@@ -124,13 +153,31 @@ final class StandInSite implements Destination {
   }
 
   @Override
-  public synchronized Optional<ObjectNode> livePost(String id) {
-    return Optional.ofNullable(posts.get(id));
+  public synchronized Optional<Live> livePost(String id) {
+    reads++;
+    return Optional.ofNullable(posts.get(id)).map(post -> new Live(positionOf(post), post));
+  }
+
+  private long positionOf(ObjectNode post) {
+    return requireNonNull(positions.get(post));
   }
 
   @Override
-  public boolean claim(String source) {
+  public OptionalLong era() {
+    if (posts.values().stream().anyMatch(post -> removed.contains(positionOf(post)))) {
+      removed.clear();
+      era++;
+    }
+    return canFence ? OptionalLong.of(era) : OptionalLong.empty();
+  }
+
+  @Override
+  public boolean claim(String source) throws IOException {
+    int load = ++loads;
     var _ = duringNextClaim.getAndSet(() -> 0).getAsInt();
+    if (holders.merge(source, load, Math::max) != load) {
+      throw new IOException("a later load has begun");
+    }
     sources.add(source);
     return canFence;
   }

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.nearwatch.testkit.KnownBug;
 
 /** Which differences between two exports are edits. An apostrophe stands for a double quote. */
 class UnchangedListingsTest {
@@ -57,14 +56,41 @@ class UnchangedListingsTest {
   }
 
   @Test
-  @KnownBug(
-      value = "a cell that drops a last zero may be a version, and so is an edit",
-      failsWith = "the alerts for an area")
   void anAreaThatDropsItsLastZeroIsNoEdit() throws Exception {
     String table = "id,lat,lon,text,area\na,1,2,Flat,%s\n";
     assertThat(alerts(table.formatted("72.50"), table.formatted("72.5")))
         .as("the alerts for an area")
         .isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          0 | area    | 72.5 80 61.25     | 72.50 80.00 61.25
+          0 | area    | 72.50 80.00 61.25 | 72.5 80.0 61.25
+          0 | Fläche  | 72,50 80,00       | 72,5 80
+          0 | weight  | 1.250 0.500 2.000 | 1.25 0.5 2.0
+          0 | weight  | 1.25 0.5 2        | 1.250 0.500 2.000
+          0 | price   | 79.9 80           | 79.9000 80.0000
+          1 | area    | 72.50 80.00       | 72.5 80.5
+          1 | python  | 3.1 3.9 3.11      | 3.10 3.9 3.11
+          1 | python  | 3.10 3.10 3.9     | 3.1 3.10 3.9
+          2 | Version | 1.10 2.20         | 1.1 2.2
+          1 | km      | 80 120.000        | 80.000 120.000
+          1 | price   | 80.000 90         | 80 90
+          """)
+  void aProgramRespellsAWholeColumnAndAnEditOneCell(
+      int edits, String name, String monday, String tuesday) throws Exception {
+    assertThat(alerts(column(name, monday), column(name, tuesday))).hasSize(edits);
+  }
+
+  private static String column(String heading, String cells) {
+    String[] each = cells.split(" ", -1);
+    return IntStream.range(0, each.length)
+        .mapToObj(n -> "n%d;1;2;Flat;%s\n".formatted(n, each[n]))
+        .collect(joining("", "id;lat;lon;text;" + heading + "\n", ""));
   }
 
   @Test

@@ -1,6 +1,10 @@
 package org.nearwatch.client;
 
+import static java.time.temporal.ChronoUnit.MILLIS;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Instant;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 
@@ -19,20 +23,68 @@ final class Claiming {
    * try that a proxy holds cannot take the source from a later writer.
    */
   static OptionalLong claim(Gateways gateways, String source) throws InterruptedException {
+    Optional<JsonNode> seen = look(gateways, source);
+    return seen.isEmpty() ? OptionalLong.empty() : replace(gateways, source, seen.get(), 0);
+  }
+
+  /**
+   * The same, unless a job that began later has claimed the source. The answer's age was measured
+   * before it was sent, and this job's is measured after it came, so no delay lets this one win.
+   */
+  static OptionalLong claim(Gateways gateways, String source, Instant began)
+      throws InterruptedException {
+    long calledNanos = System.nanoTime();
+    long ageAtCall = Math.max(0, began.until(Instant.now(), MILLIS));
+    while (true) {
+      Optional<JsonNode> seen = look(gateways, source);
+      if (seen.isEmpty()) {
+        return OptionalLong.empty();
+      }
+      // The one clock stands still while the machine sleeps, and the other can be set back.
+      long age =
+          Math.max(
+              ageAtCall + (System.nanoTime() - calledNanos) / 1_000_000,
+              began.until(Instant.now(), MILLIS));
+      if (seen.get().path("age_ms").asLong() < age) {
+        throw NearwatchException.of(
+            409,
+            Json.MAPPER
+                .createObjectNode()
+                .put("type", "about:blank")
+                .put("title", "Conflict")
+                .put("status", 409)
+                .put("fenced", true)
+                .put(
+                    "detail",
+                    "a later job has claimed " + source + ", or the cluster was restored"));
+      }
+      try {
+        return replace(gateways, source, seen.get(), age);
+      } catch (NearwatchException refusal) {
+        if (!refusal.isFenced() || gateways.isOutOfPatience(calledNanos)) {
+          throw refusal;
+        }
+      }
+    }
+  }
+
+  private static Optional<JsonNode> look(Gateways gateways, String source)
+      throws InterruptedException {
     if (!source.matches(SOURCE)) {
       throw new IllegalArgumentException(
           "a source is 1 to 128 of A-Z a-z 0-9 . _ : -, and begins with a letter or digit, got "
               + source);
     }
-    OptionalLong now =
-        gateways.retried(gateway -> ask(gateways, gateway, "GET", source, "", "position"));
-    if (now.isEmpty()) {
-      return now;
-    }
+    return gateways.retried(gateway -> ask(gateways, gateway, "GET", source, "", "position"));
+  }
+
+  private static OptionalLong replace(Gateways gateways, String source, JsonNode seen, long age)
+      throws InterruptedException {
     String body =
         Json.MAPPER
             .createObjectNode()
-            .put("since", now.getAsLong())
+            .put("since", seen.path("position").asLong())
+            .put("age_ms", age)
             .put("key", UUID.randomUUID().toString())
             .toString();
     return gateways.retried(gateway -> tryClaim(gateways, gateway, source, body));
@@ -40,22 +92,25 @@ final class Claiming {
 
   static OptionalLong tryClaim(Gateways gateways, int gateway, String source, String body)
       throws InterruptedException {
-    return ask(gateways, gateway, "POST", source + "/claim", body, "epoch");
+    return ask(gateways, gateway, "POST", source + "/claim", body, "epoch").stream()
+        .mapToLong(answer -> answer.path("epoch").asLong())
+        .findAny();
   }
 
-  private static OptionalLong ask(
+  /** An answer that has the {@code wanted} number, or none if the cluster cannot fence. */
+  private static Optional<JsonNode> ask(
       Gateways gateways, int gateway, String method, String path, String body, String wanted)
       throws InterruptedException {
     try {
       String text = Gateways.bodyOf(gateways.ask(gateway, method, "/v1/sources/" + path, body));
-      JsonNode number = Json.orMissing(text).path(wanted);
-      if (!number.isIntegralNumber()) {
+      JsonNode answer = Json.orMissing(text);
+      if (!answer.path(wanted).isIntegralNumber()) {
         throw NearwatchException.foreignAnswer();
       }
-      return OptionalLong.of(number.asLong());
+      return Optional.of(answer);
     } catch (NearwatchException refusal) {
       if (refusal.saysThatNothingIsFenced()) {
-        return OptionalLong.empty();
+        return Optional.empty();
       }
       throw refusal.isFromGateway() ? refusal : refusal.adding("the call was to /v1/sources/");
     }

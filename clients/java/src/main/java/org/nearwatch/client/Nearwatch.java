@@ -103,6 +103,16 @@ public final class Nearwatch implements AutoCloseable {
     return new Claim(writes, source, Claiming.claim(gateways, source));
   }
 
+  /**
+   * Takes a source for a job that must not undo a later one, however long it is held up.
+   *
+   * @param began when the job did, by this machine's clock, which need not agree with any other
+   * @throws NearwatchException which is fenced if a job that began later has claimed the source
+   */
+  public Claim claim(String source, Instant began) throws InterruptedException {
+    return new Claim(writes, source, Claiming.claim(gateways, source, began));
+  }
+
   /** The live post with an id, as a match at no distance. */
   public Optional<Match> livePost(String id) throws InterruptedException {
     try {

@@ -13,6 +13,7 @@ import java.math.BigDecimal;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -95,6 +96,25 @@ class NearwatchTest {
     assertThat(bodies).hasSize(3).containsOnly(bodies.get(0));
     assertThat(bodies.get(0)).contains("\"id\":\"");
     assertThat(paths.subList(0, 2)).containsExactlyInAnyOrder("/a/v1/batch", "/b/v1/batch");
+  }
+
+  @Test
+  void aJobTakesItsSourceFromAnOlderOneButNotFromAYounger() throws InterruptedException {
+    Instant began = Instant.now().minusSeconds(3600);
+    script.add(new Answer(200, "{'epoch':5,'position':9,'age_ms':3599000}", false));
+    assertThatThrownBy(() -> client.claim("load", began))
+        .isInstanceOfSatisfying(NearwatchException.class, e -> assertThat(e.isFenced()).isTrue());
+    assertThat(paths).hasSize(1);
+
+    // An older job claims between this one's two calls.
+    script.add(new Answer(200, "{'epoch':5,'position':9,'age_ms':9000000}", false));
+    script.add(new Answer(409, "{'status':409,'detail':'no','fenced':true,'position':10}", false));
+    script.add(new Answer(200, "{'epoch':10,'position':11,'age_ms':7200000}", false));
+    script.add(new Answer(200, "{'epoch':12}", false));
+    assertThat(client.claim("load", began).fence).isEqualTo("load@12");
+    JsonNode claim = Json.orMissing(bodies.get(4));
+    assertThat(claim.path("since").asLong()).isEqualTo(11);
+    assertThat(claim.path("age_ms").asLong()).isBetween(3_600_000L, 7_200_000L);
   }
 
   @Test

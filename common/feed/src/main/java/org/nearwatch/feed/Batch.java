@@ -75,6 +75,9 @@ final class Batch {
         (verdict.isInFeed() && kind == Records.EDIT)
             ? new Edit.Effect(in.bool(), in.varlong())
             : null;
+    if (verdict == Verdict.FENCED && kind == Records.CLAIM) {
+      return new Outcome(status, at, null).withAge(in.varlong());
+    }
     boolean isPlan = kind == Records.PLAN;
     WriteFence fence = write.fence();
     boolean isEarly = status == Status.FENCED && fence != null && fence.position() > at;

@@ -14,6 +14,7 @@ import org.nearwatch.core.record.SubscriptionKey;
  * @param effect of an edit that is stored or a duplicate; otherwise null
  * @param lifeEndMillis when the cluster's lifetime removes the post that a put has stored or kept;
  *     otherwise 0
+ * @param ageMillis of a fenced claim, how long ago its source's newest job began; otherwise 0
  */
 public record Outcome(
     Status status,
@@ -21,7 +22,8 @@ public record Outcome(
     @Nullable SubscriptionKey key,
     String reason,
     Edit.@Nullable Effect effect,
-    long lifeEndMillis) {
+    long lifeEndMillis,
+    long ageMillis) {
   /** The kinds of outcome. */
   public enum Status {
     /** A majority of log nodes has synced it. */
@@ -56,7 +58,7 @@ public record Outcome(
       @Nullable SubscriptionKey key,
       String reason,
       Edit.@Nullable Effect effect) {
-    this(status, position, key, reason, effect, 0);
+    this(status, position, key, reason, effect, 0, 0);
   }
 
   public Outcome(Status status, long position, @Nullable SubscriptionKey key, String reason) {
@@ -68,7 +70,11 @@ public record Outcome(
   }
 
   public Outcome withLifeEnd(long millis) {
-    return new Outcome(status, position, key, reason, effect, millis);
+    return new Outcome(status, position, key, reason, effect, millis, ageMillis);
+  }
+
+  Outcome withAge(long millis) {
+    return new Outcome(status, position, key, reason, effect, lifeEndMillis, millis);
   }
 
   /** Whether the write is in the feed, at {@link #position}. */

@@ -11,12 +11,20 @@ import org.nearwatch.core.wire.WireWriter;
  * source's <em>epoch</em>, and from then on refuses whatever has a {@link WriteFence} below that.
  *
  * <pre>
- *   kind  source:16  whether it has a position:1  [since]
+ *   kind  source:16  whether it has a position:1  [since]  age
  * </pre>
  *
  * @param since the position of the claim's own fence, if it has one
+ * @param ageMillis the claimant's job began at least so long ago
  */
-public record SourceClaim(SourceId source, OptionalLong since) {
+public record SourceClaim(SourceId source, OptionalLong since, long ageMillis) {
+  /** About 31 years. It is also the age of a source that nobody has claimed. */
+  public static final long MOST_AGE_MILLIS = 1_000_000_000_000L;
+
+  public SourceClaim(SourceId source, OptionalLong since) {
+    this(source, since, 0);
+  }
+
   /** A claim that is always refused, and so only learns the epoch. */
   public static SourceClaim lookAt(SourceId source) {
     return new SourceClaim(source, OptionalLong.of(Edit.UNREAD));
@@ -25,7 +33,7 @@ public record SourceClaim(SourceId source, OptionalLong since) {
   public byte[] toRecord() {
     WireWriter out = source.write(new WireWriter().u8(Records.CLAIM)).bool(since.isPresent());
     since.ifPresent(out::varint);
-    return out.toBytes();
+    return out.varint(ageMillis).toBytes();
   }
 
   /** Throws {@link MalformedException} unless the bytes are a claim. */
@@ -33,7 +41,9 @@ public record SourceClaim(SourceId source, OptionalLong since) {
     WireReader in = new WireReader(data, at + 1, length - 1);
     var claim =
         new SourceClaim(
-            SourceId.read(in), in.bool() ? OptionalLong.of(in.varlong()) : OptionalLong.empty());
+            SourceId.read(in),
+            in.bool() ? OptionalLong.of(in.varlong()) : OptionalLong.empty(),
+            in.varlong());
     if (in.hasMore()) {
       throw new MalformedException("a claim goes on past its end");
     }

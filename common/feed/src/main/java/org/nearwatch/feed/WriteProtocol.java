@@ -15,7 +15,7 @@ import org.nearwatch.core.wire.Format;
  *                  forgotten: send here, and again what has no answer
  *   NOT_LEADING
  *   DONE           the feed's end, then for each of the writer's requests in one entry: id, length,
- *                  and for each write: verdict, position[, anchor, lane][, changed:1, old]
+ *                  and for each write: verdict, position[, anchor, lane][, changed:1, old][, age]
  *   BUSY           id
  *   DISK_FULL      id, the cause in words
  *   ALIVE          four times a second: the id of the link's last request, or -1
@@ -24,7 +24,8 @@ import org.nearwatch.core.wire.Format;
  *
  * <p>A request with no writes is a barrier, and is answered with its {@link FeedWriter#floor}.
  * Anchor and lane follow a subscribe that is in the feed, and an {@link Edit.Effect} follows an
- * edit that is. Version 7 has no fences, no claims and no forgotten position.
+ * edit that is. An age follows a fenced claim. Version 7 has no fences, no claims and no forgotten
+ * position.
  */
 public final class WriteProtocol {
   /** The format level from which the log takes claims and keeps to fences. */

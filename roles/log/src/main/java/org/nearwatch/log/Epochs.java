@@ -1,5 +1,6 @@
 package org.nearwatch.log;
 
+import org.nearwatch.feed.SourceClaim;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.nearwatch.core.record.Terms;
@@ -13,49 +14,82 @@ import org.nearwatch.feed.SourceId;
  * source that is never claimed takes no room.
  */
 final class Epochs {
-  /** They take 3 MB of heap, and 0.7 MB of a checkpoint. It is one of the {@link Rules}. */
+  /** Each takes some 100 bytes of heap, and 30 of a checkpoint. It is one of the {@link Rules}. */
   static final int MOST_SOURCES = 1 << 15;
 
-  /** Oldest first. */
-  private final SequencedMap<SourceId, Long> claimed = new LinkedHashMap<>();
+  /** {@code began} is when the claimant's job did, by {@link #clock}. */
+  private record Held(long epoch, long began) {}
 
-  private long forgotten;
+  /** Oldest first. */
+  private final SequencedMap<SourceId, Held> claimed = new LinkedHashMap<>();
+
+  private Held forgotten = new Held(0, 0);
+  private long leaptAt;
+
+  /** Milliseconds. It starts so late that 0 is before any job. */
+  private long clock = SourceClaim.MOST_AGE_MILLIS + 1;
+
   private long sum;
 
   /** It never falls. */
   long of(SourceId source) {
-    return claimed.getOrDefault(source, forgotten);
+    return claimed.getOrDefault(source, forgotten).epoch();
   }
 
-  void claim(SourceId source, long position) {
-    Long former = claimed.putLast(source, position);
-    sum += hash(source, position) - (former == null ? 0 : hash(source, former));
+  /** No job that has claimed the source began less long ago. */
+  long ageOf(SourceId source) {
+    long began = Math.max(claimed.getOrDefault(source, forgotten).began(), leaptAt);
+    return Math.min(clock - began, SourceClaim.MOST_AGE_MILLIS);
+  }
+
+  /** A time of day that is set back must not make every new job seem older than the last. */
+  void pass(long millis) {
+    clock += Math.max(0, millis);
+  }
+
+  /** A leap may have lost the claim of a job that had just begun. */
+  void leap() {
+    leaptAt = clock;
+  }
+
+  void claim(SourceClaim claim, long position) {
+    long newest = claimed.getOrDefault(claim.source(), forgotten).began();
+    hold(claim.source(), new Held(position, Math.max(newest, clock - claim.ageMillis())));
+  }
+
+  private void hold(SourceId source, Held held) {
+    Held former = claimed.putLast(source, held);
+    sum += hash(source, held) - (former == null ? 0 : hash(source, former));
     if (claimed.size() > MOST_SOURCES) {
       var oldest = claimed.sequencedEntrySet().removeFirst();
-      forgotten = oldest.getValue();
-      sum -= hash(oldest.getKey(), forgotten);
+      Held last = oldest.getValue();
+      forgotten = new Held(last.epoch(), Math.max(forgotten.began(), last.began()));
+      sum -= hash(oldest.getKey(), last);
     }
   }
 
   /** Equal on two nodes that have the same epochs. */
   long digest() {
-    return sum + forgotten;
+    return sum + Terms.mix(forgotten.epoch() + 31 * (forgotten.began() + 31 * leaptAt)) + clock;
   }
 
-  private static long hash(SourceId source, long epoch) {
-    return Terms.mix(source.high() + 31 * (source.low() + 31 * epoch));
+  private static long hash(SourceId source, Held held) {
+    return Terms.mix(source.high() + 31 * (source.low() + 31 * (held.epoch() + 31 * held.began())));
   }
 
   void write(WireWriter out) {
-    out.varint(forgotten).varint(claimed.size());
-    claimed.forEach((source, epoch) -> source.write(out).varint(epoch));
+    out.varint(clock).varint(leaptAt).varint(forgotten.epoch()).varint(forgotten.began());
+    out.varint(claimed.size());
+    claimed.forEach((source, held) -> source.write(out).varint(held.epoch()).varint(held.began()));
   }
 
   static Epochs read(WireReader in) {
     var epochs = new Epochs();
-    epochs.forgotten = in.varlong();
+    epochs.clock = in.varlong();
+    epochs.leaptAt = in.varlong();
+    epochs.forgotten = new Held(in.varlong(), in.varlong());
     for (int left = in.varint(); left > 0; left--) {
-      epochs.claim(SourceId.read(in), in.varlong());
+      epochs.hold(SourceId.read(in), new Held(in.varlong(), in.varlong()));
     }
     return epochs;
   }

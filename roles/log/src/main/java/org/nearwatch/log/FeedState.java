@@ -214,6 +214,9 @@ final class FeedState {
     long id = in.i64();
     long lastWallMillis = wallMillis;
     wallMillis = in.varlong();
+    if (rules.keepEpochs()) {
+      epochs.pass(wallMillis - lastWallMillis);
+    }
     boolean restored = applied.equals(Restoration.POINT);
     applied = point;
     admission.beginTick(wallMillis);
@@ -347,9 +350,13 @@ final class FeedState {
         trail = Terms.mix(trail ^ found) + verdict.ordinal();
       }
       if (verdicts != null && verdict == Verdict.FENCED) {
-        boolean isClaim = Records.kind(data, at) == Records.CLAIM;
         verdicts.u8(verdict.ordinal());
-        verdicts.varint(isClaim ? epochOf(SourceClaim.read(data, at, length).source()) : position);
+        if (Records.kind(data, at) == Records.CLAIM) {
+          SourceId source = SourceClaim.read(data, at, length).source();
+          verdicts.varint(epochOf(source)).varint(epochs.ageOf(source));
+        } else {
+          verdicts.varint(position);
+        }
       } else if (verdicts != null) {
         verdicts.u8(verdict.ordinal()).varint(positionOf(found));
         if (Records.kind(data, at) == Records.SUBSCRIBE && verdict.isInFeed()) {
@@ -456,7 +463,7 @@ final class FeedState {
       return Verdict.FENCED;
     }
     append(key, check, digest, 0, 0, Records.note(), 0, 1);
-    epochs.claim(claim.source(), position);
+    epochs.claim(claim, position);
     return Verdict.STORED;
   }
 
@@ -627,6 +634,9 @@ final class FeedState {
     }
     steps.addAll(Leaps.rebuilds(plan));
     leaps.add(new Leap(position, to));
+    if (rules.keepEpochs()) {
+      epochs.leap();
+    }
     position = to;
     storeOwnPlan(steps, effects);
   }

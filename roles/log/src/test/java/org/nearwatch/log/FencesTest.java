@@ -99,6 +99,41 @@ class FencesTest {
   }
 
   @Test
+  void aSourceTellsTheAgeOfItsNewestJobThroughARestartAndUntilALeap() {
+    raiseLevel();
+    assertThat(lookAt("a").ageMillis()).isEqualTo(SourceClaim.MOST_AGE_MILLIS);
+    long hour = 3_600_000;
+    for (long age : new long[] {hour, 5 * hour}) {
+      append(
+          new Write(
+              new SourceClaim(SourceId.named("a"), OptionalLong.empty(), age).toRecord(), null));
+    }
+    world.runFor(5000);
+    assertThat(lookAt("a").ageMillis()).isBetween(hour + 5000, hour + 6000);
+
+    long epoch = epochOf("a");
+    log.specs().forEach(node -> awaitCheckpoint(node, epoch));
+    log.addresses().forEach(each -> world.node(each).cutPower());
+    world.runFor(60_000);
+    log.specs().forEach(log::start);
+    log.awaitReady();
+    assertThat(lookAt("a").ageMillis()).isBetween(hour + 65_000, 2 * hour);
+
+    log.consensus().leap();
+    log.awaitReady();
+    assertThat(lookAt("a").ageMillis()).isLessThan(60_000);
+  }
+
+  @Test
+  void aTimeOfDayThatIsSetBackMakesNoJobYounger() {
+    var epochs = new Epochs();
+    epochs.claim(new SourceClaim(SourceId.named("a"), OptionalLong.empty(), 7), 1);
+    epochs.pass(-86_400_000);
+    epochs.pass(3);
+    assertThat(epochs.ageOf(SourceId.named("a"))).isEqualTo(10);
+  }
+
+  @Test
   void aForgottenClaimStillHolds() {
     raiseLevel();
     claim("renewed");
@@ -193,8 +228,11 @@ class FencesTest {
   }
 
   private long epochOf(String source) {
-    return append(new Write(SourceClaim.lookAt(SourceId.named(source)).toRecord(), null))
-        .position();
+    return lookAt(source).position();
+  }
+
+  private Outcome lookAt(String source) {
+    return append(new Write(SourceClaim.lookAt(SourceId.named(source)).toRecord(), null));
   }
 
   private static Write claimOf(String source, OptionalLong since) {

@@ -131,6 +131,7 @@ class ListingsIT {
       assertThat(command(cluster, tonight)).contains("1 new, 1 changed, 2 unchanged, 1 withdrawn");
       assertThat(command(cluster, tonight)).contains("0 new, 0 changed, 4 unchanged, 0 withdrawn");
       assertStalledLoadIsFenced(cluster, monday, tonight);
+      assertLoadThatClaimsLastYields(cluster, monday, tonight);
       Files.writeString(tuesday, Files.readString(tuesday).replace("0\n", "0.0\n"));
       assertThat(command(cluster, tonight)).contains("0 changed, 4 unchanged");
       assertThat(client.time()).isBetween(began, Instant.now().plusSeconds(2));
@@ -170,6 +171,29 @@ class ListingsIT {
       assertThat(stalled.inputReader().readAllAsString())
           .contains("a later load has begun")
           .doesNotContain("safe to load again");
+      assertThat(stalled.waitFor()).isOne();
+    } finally {
+      stalled.destroy();
+    }
+  }
+
+  /** A load of the older export has begun, but gets no input until the newer one has ended. */
+  private static void assertLoadThatClaimsLastYields(Cluster cluster, Path older, String newer)
+      throws Exception {
+    Path pipe = older.resolveSibling("pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    Process stalled =
+        Programs.nearwatch(
+                List.of("post", pipe.toString(), "--replace", "--url=" + cluster.urls.getFirst()))
+            .start();
+    try {
+      // It opens only once the load has opened it too.
+      try (var input = Files.newBufferedWriter(pipe)) {
+        command(cluster, newer);
+        input.write(Files.readString(older));
+      }
+      assertThat(stalled.inputReader().readAllAsString())
+          .contains("a later load has begun", "nothing was sent");
       assertThat(stalled.waitFor()).isOne();
     } finally {
       stalled.destroy();

@@ -47,7 +47,7 @@ final class SourceCalls {
           if (outcome.status() != Status.FENCED) {
             throw Answers.failure(outcome, "the key");
           }
-          String more = ",\"position\":" + end;
+          String more = ",\"position\":" + end + ",\"age_ms\":" + outcome.ageMillis();
           exchange.answer(200, Exchange.JSON, SourceJson.answer(name, outcome.position(), more));
         });
   }

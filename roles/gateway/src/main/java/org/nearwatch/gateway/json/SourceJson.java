@@ -44,9 +44,10 @@ public final class SourceJson {
   public static Write claim(SourceId source, byte[] body, int length) {
     var fields = new ClaimFields();
     if (length > 0) {
-      ObjectReader.read(body, 0, length, List.of("key", "since"), fields);
+      ObjectReader.read(body, 0, length, List.of("key", "since", "age_ms"), fields);
     }
-    return new Write(new SourceClaim(source, fields.since).toRecord(), fields.key);
+    return new Write(
+        new SourceClaim(source, fields.since, fields.ageMillis).toRecord(), fields.key);
   }
 
   /** An answer about a source, with {@code more} members. */
@@ -58,6 +59,7 @@ public final class SourceJson {
   private static final class ClaimFields implements ObjectReader.FieldHandler {
     private byte @Nullable [] key;
     private OptionalLong since = OptionalLong.empty();
+    private long ageMillis;
 
     @Override
     public void field(String name, ObjectReader value) throws IOException {
@@ -65,6 +67,8 @@ public final class SourceJson {
         return;
       } else if (name.equals("key")) {
         key = JsonOut.escape(value.name()).getBytes(UTF_8);
+      } else if (name.equals("age_ms")) {
+        ageMillis = value.wholeNumber(0, SourceClaim.MOST_AGE_MILLIS);
       } else {
         since = OptionalLong.of(value.wholeNumber(0, Limits.POSITION));
       }

@@ -65,6 +65,15 @@ class SourcesApiTest {
   }
 
   @Test
+  void aSourceTellsHowLongAgoItsJobBegan() {
+    cluster.raiseLevel();
+    claim("{\"age_ms\":-1}").expect(400);
+    claim("{\"age_ms\":3600000}").expect(200);
+    assertThat(client.get("/v1/sources/load").expect(200).json().get("age_ms").asLong())
+        .isBetween(3_600_000L, 7_200_000L);
+  }
+
+  @Test
   void aFenceThatCannotBeReadIsRefused() {
     for (String bad : new String[] {"load", "@1", "load@-1", "a b@1", "a@1, b@2", ""}) {
       assertThat(client.post("/v1/posts", "{" + POST, FENCE, bad).expect(400).body())

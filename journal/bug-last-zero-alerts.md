@@ -1,0 +1,20 @@
+# `72.5` for `72.50` alerted again
+
+**Found by** a tester of [the fix for unchanged listings](bug-unchanged-listings-alert.md).
+
+**How it showed.** An export went through a spreadsheet, which dropped the last zero of each area. Every listing alerted again.
+
+**Cause.** A table's `data` is text. Only prices were compared as numbers, since `1.10` and `1.1` may be versions, and to lose an edit is worse than to alert.
+
+**Fix.** A program respells a whole column, and a seller edits one cell. So two spellings of a number are the same if all of today's column is as a program writes it: with no last zeroes, or with as many places everywhere.
+That covers both directions, decimal commas and any number of places. A column in which every number could have a mark of thousands, like `80.000`, does not count as padded.
+
+| option | verdict |
+|---|---|
+| A list of names such as `area` and `weight` | It has no end, in any one language |
+| Only a dropped zero is no edit | The export goes back to its old writer the next night |
+| **The column's style, unless it is named like a version or a code** | Kept. The name decides where a few rows show no style |
+
+**Tests.** `UnchangedListingsTest.anAreaThatDropsItsLastZeroIsNoEdit` and `aProgramRespellsAWholeColumnAndAnEditOneCell`.
+
+**Cost.** The plan parses each row's `data`. In a column of versions under another name, a correction of its only `1.10` to `1.1` waits for the listing's next edit.
