@@ -99,6 +99,7 @@ paths:
       security: [{ post: [] }, { subscribe: [] }, { operate: [] }]
       parameters:
         - { $ref: "#/components/parameters/Id" }
+        - { $ref: "#/components/parameters/MinPosition" }
       responses:
         "200":
           description: The post.

@@ -1,6 +1,7 @@
 package org.nearwatch.client;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -13,18 +14,30 @@ import org.jspecify.annotations.Nullable;
  * them. Claim again to go on.
  */
 public final class Claim {
+  private final Nearwatch client;
   private final WriteBatcher writes;
+  private final OptionalLong epoch;
   final @Nullable String fence;
   volatile boolean isSpent;
 
-  Claim(WriteBatcher writes, String source, OptionalLong epoch) {
+  Claim(Nearwatch client, WriteBatcher writes, String source, OptionalLong epoch) {
+this.client = client;
     this.writes = writes;
+this.epoch = epoch;
     fence = epoch.isPresent() ? Claiming.fence(source, epoch.getAsLong()) : null;
   }
 
   /** False until an upgrade from 0.4.0 is finalized. The writes are then like the client's own. */
   public boolean isEnforced() {
     return fence != null;
+  }
+
+  /**
+   * The post with an id, as the source's earlier writers left it, or as of any time since. Unlike
+   * {@link Nearwatch#livePost(String)}, it need not wait for the log.
+   */
+  public Optional<Match> livePost(String id) throws InterruptedException {
+    return client.livePost(id, epoch.isPresent() ? "?min_position=" + epoch.getAsLong() : "");
   }
 
   public CompletableFuture<Receipt> put(Post post) throws InterruptedException {

@@ -100,7 +100,7 @@ public final class Nearwatch implements AutoCloseable {
    * @throws NearwatchException which is fenced if another writer has claimed it during the call
    */
   public Claim claim(String source) throws InterruptedException {
-    return new Claim(writes, source, Claiming.claim(gateways, source));
+    return new Claim(this, writes, source, Claiming.claim(gateways, source));
   }
 
   /**
@@ -110,13 +110,17 @@ public final class Nearwatch implements AutoCloseable {
    * @throws NearwatchException which is fenced if a job that began later has claimed the source
    */
   public Claim claim(String source, Instant began) throws InterruptedException {
-    return new Claim(writes, source, Claiming.claim(gateways, source, began));
+    return new Claim(this, writes, source, Claiming.claim(gateways, source, began));
   }
 
   /** The live post with an id, as a match at no distance. */
   public Optional<Match> livePost(String id) throws InterruptedException {
+    return livePost(id, "");
+  }
+
+  Optional<Match> livePost(String id, String query) throws InterruptedException {
     try {
-      return Optional.of(Json.answer(lookUp("/v1/posts/", id), Match.class));
+      return Optional.of(Json.answer(lookUp("/v1/posts/", id, query), Match.class));
     } catch (NearwatchException e) {
       if (e.isUnknownId()) {
         return Optional.empty();
@@ -141,13 +145,13 @@ public final class Nearwatch implements AutoCloseable {
 
   /** The result as of a position at or past all that was acknowledged or shown before. */
   public Result read(String id) throws InterruptedException {
-    return Json.answer(lookUp("/v1/subscriptions/", id), Result.class);
+    return Json.answer(lookUp("/v1/subscriptions/", id, ""), Result.class);
   }
 
-  private String lookUp(String folder, String id) throws InterruptedException {
+  private String lookUp(String folder, String id, String query) throws InterruptedException {
     return gateways.call(
         "GET",
-        folder + encoded(id),
+        folder + encoded(id) + query,
         answer -> id.equals(answer.path("id").textValue()) && answer.path("position").isNumber());
   }
 

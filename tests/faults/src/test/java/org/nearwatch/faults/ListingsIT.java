@@ -60,6 +60,9 @@ class ListingsIT {
         }
         assertThat(client.withdraw("ad20").join().removed()).isTrue();
         assertThat(client.livePost("ad20")).isEmpty();
+        var claim = client.claim("reader");
+        assertThat(claim.livePost("ad20")).isEmpty();
+        assertThat(claim.livePost(AWKWARD_ID)).isPresent().isEqualTo(client.livePost(AWKWARD_ID));
         assertThat(ids(client.read(id))).containsExactly("ad21", "ad22");
 
         client.put(bike("ad21", 21, 80).expiringAt(Instant.now())).join();

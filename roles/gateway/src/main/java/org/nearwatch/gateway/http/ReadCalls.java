@@ -81,7 +81,8 @@ final class ReadCalls {
         });
   }
 
-  void post(Exchange exchange, String id) {
+  void post(Exchange exchange, String id, Query query) {
+long minPosition = minPosition(query);
     byte[] stored = WriteParser.storedId(id);
     shared.node().keeping().requireStore("reading a post");
     Consumer<@Nullable Stored> answer =
@@ -93,7 +94,7 @@ final class ReadCalls {
             exchange.answerIfRoom(Exchange.JSON, json.length, () -> json);
           }
         };
-    exchange.onNode(() -> shared.node().livePost(stored, answer, exchange::fail));
+    exchange.onNode(() -> shared.node().livePost(stored, minPosition, answer, exchange::fail));
   }
 
   /** A cursor is the position of the last subscribe that was listed. */

@@ -170,7 +170,7 @@ final class RequestDispatcher {
       case POST -> writes.single(exchange, Op.POST);
       case PUT_POST -> writes.put(exchange, variable);
       case WITHDRAW -> writes.withdraw(exchange, variable, query.text("key"));
-      case LIVE_POST -> reads.post(exchange, variable);
+      case LIVE_POST -> reads.post(exchange, variable, query);
       case SUBSCRIBE -> writes.single(exchange, Op.SUBSCRIBE);
       case LIST -> reads.list(exchange, query);
       case UNSUBSCRIBE -> writes.unsubscribe(exchange, variable);
