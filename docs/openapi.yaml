@@ -380,7 +380,7 @@ paths:
         - { $ref: "#/components/parameters/BookmarkInQuery" }
       responses:
         "200":
-          description: Events named change and progress; see the schemas ChangeEvent and ProgressEvent. A request with Last-Event-ID, or that accepts only text/event-stream, also gets an id of the form POSITION.RUN after each event, and a retry line in place of 429 or 503.
+          description: Events named change and progress; see the schemas ChangeEvent and ProgressEvent. A request with Last-Event-ID, or that accepts only text/event-stream, also gets an id of the form POSITION.RUN after each event, and a retry line in place of 429 or 503. The header Nearwatch-After says where the stream begins.
           content: { text/event-stream: { schema: { type: string } } }
         "400": { $ref: "#/components/responses/Invalid" }
         "401": { $ref: "#/components/responses/NoCredential" }

@@ -9,4 +9,4 @@
 Two leads from reading the same code:
 
 - `Changes` did not report a new run at an unchanged position, though JavaScript did. It does now (`ChangesTest`).
-- `fromNow()` begins when a gateway answers, which is 10 s late if the first hangs. No gateway can tell the position of a past moment, so the manual now says when "now" is.
+- `fromNow()` begins when a gateway answers, which is 10 s late if the first hangs. That has [its own entry](bug-changes-from-now-start-late.md).

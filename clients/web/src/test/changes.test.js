@@ -61,3 +61,15 @@ test("an added match has the text of its data, and nothing follows a close", asy
   await changes.done;
   assert.deepEqual(heard, ["12345678901234567890"]);
 });
+
+test("the present is fixed before changes have started, and outlasts a connection with no event", async (t) => {
+  let feedEnd = 7;
+  const silent = (response) => response.writeHead(200, { "nearwatch-after": feedEnd }).end();
+  const { client, requests } = await scripted(t, [badGateway, badGateway, silent, revoked]);
+  const changes = client.changes({ onChange() {} });
+  await changes.started;
+  feedEnd++;
+  await assert.rejects(changes.done, { status: 401 });
+  assert.equal(queries(requests)[3].after, "7");
+  await assert.rejects(client.changes({ onChange() {} }).started, { status: 401 });
+});

@@ -34,6 +34,23 @@ for (const status of [429, 503]) {
     isFull = false;
     assert.equal((await Promise.all(refused)).length, 6000);
   });
+
+  test(`posts that get ${status} hold up no other of their batch, and are stored once in order`, LIMIT, async (t) => {
+    let isFull = true;
+    const stored = [];
+    const statusOf = (id) => (id.startsWith("refused") && isFull ? status : stored.push(id) && 200);
+    const { client } = await scripted(t, [byLine(statusOf)]);
+    const ids = Array.from({ length: 6000 }, (_, i) => `refused${i}`);
+    const refused = [];
+    for (const [i, id] of ids.entries()) {
+      if (i % 2000 === 0) await client.post({ ...POST, id: "other" });
+      refused.push(client.post({ ...POST, id }));
+    }
+    refused.push(client.withdraw("refused0"));
+    isFull = false;
+    await Promise.all(refused);
+    assert.deepEqual(stored, ["other", "other", "other", ...ids, "refused0"]);
+  });
 }
 
 test("a refused put is not overtaken by its withdrawal", LIMIT, async (t) => {

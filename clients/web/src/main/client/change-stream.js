@@ -1,5 +1,5 @@
 import { parseResult } from "./data-json.js";
-import { events, HELD_UP } from "./events.js";
+import { BEGUN, events, HELD_UP } from "./events.js";
 import { lastingStream } from "./lasting-stream.js";
 import { Patience } from "./patience.js";
 import { Pulse } from "./pulse.js";
@@ -16,6 +16,7 @@ export class ChangeStream {
   #silenceMs;
   #pulse;
   #patience = new Patience(Infinity);
+  #onPlaced = () => {};
 
   /**
    * @param {Gateways} gateways
@@ -32,7 +33,19 @@ export class ChangeStream {
   }
 
   start() {
-    return lastingStream((connection, closed) => this.#follow(connection, closed));
+    /** @type {Promise<void>} */
+    const placed = new Promise((resolve) => {
+      this.#onPlaced = resolve;
+    });
+    if (this.#query.has("after")) this.#onPlaced();
+    const stream = lastingStream((connection, closed) => this.#follow(connection, closed));
+    return {
+      ...stream,
+      // Made only on request, since it would hide a failure of `done` that nobody handles.
+      get started() {
+        return Promise.race([placed, stream.done]);
+      },
+    };
   }
 
   /**
@@ -63,6 +76,8 @@ export class ChangeStream {
   *#take({ name, data, id }) {
     if (name === HELD_UP) {
       yield () => this.#listener.onHeldUp?.(Number(this.#query.get("after")));
+    } else if (name === BEGUN) {
+      if (id && !this.#query.has("after")) yield* this.#resumeFrom(id, data || undefined);
     } else if (name === "change") {
       const { run, ...change } = parseResult(data);
       yield () => this.#listener.onChange(change);
@@ -85,6 +100,7 @@ export class ChangeStream {
     const before = String(this.#query);
     this.#query.set("after", after);
     if (run) this.#query.set("run", run);
+    this.#onPlaced();
     if (String(this.#query) === before) return;
     this.#pulse.madeHeadway();
     yield () => this.#listener.onResumable?.({ after: Number(after), run });

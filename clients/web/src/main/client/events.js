@@ -7,7 +7,7 @@ import { NearwatchError } from "./error.js";
 /** Stands among the events where the stream turned out to be held up. No event's name has a line break. */
 export const HELD_UP = "held\nup";
 
-/** Comes before a connection's events, with its run as data. */
+/** Comes before a connection's events, with its run as data, and as id any position after which it begins. */
 export const BEGUN = "has\nbegun";
 
 /** The same, where the gateway has set the request's positions aside, so that lower ones may follow. */
@@ -38,7 +38,7 @@ export async function* events(open, connection, pulse, silenceMs, openSilenceMs)
   let id = "";
   let data = "";
   pulse.connected();
-  yield { name: headers.has("nearwatch-afresh") ? AFRESH : BEGUN, data: headers.get("nearwatch-run") ?? "" };
+  yield { name: headers.has("nearwatch-afresh") ? AFRESH : BEGUN, data: headers.get("nearwatch-run") ?? "", id: headers.get("nearwatch-after") ?? "" };
   for (;;) {
     const askedAt = performance.now();
     const chunk = reader && (await inTime(reader.read())).value;

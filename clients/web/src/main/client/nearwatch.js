@@ -270,7 +270,7 @@ export class Nearwatch {
    * @param {number} [options.part] Which of the `parts` to follow, counted from 0.
    * @param {number} [options.parts] Among how many readers the subscriptions are divided: 1.
    * @param {number} [options.everyMs] Changes within this time may be merged: a second.
-   * @returns {Watch}
+   * @returns {Watch & {readonly started: Promise<void>}} No match is missed that comes after `started` resolves.
    */
   changes(listener, { after, run, part = 0, parts = 1, everyMs = 1000 } = {}) {
     const query = queryOf({ part: `${part}/${parts}`, every_ms: everyMs, after, run });

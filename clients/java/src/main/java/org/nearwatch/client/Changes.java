@@ -1,5 +1,9 @@
 package org.nearwatch.client;
 
+import java.util.Collections;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.ExecutionException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +26,7 @@ public final class Changes implements AutoCloseable {
   private final ChangeListener listener;
   private final EventReader reader;
   final Pulse pulse;
+  private final CompletableFuture<Void> placed = new CompletableFuture<>();
   private ChangeQuery query;
 
   Changes(Gateways gateways, Duration silence, ChangeQuery query, ChangeListener listener) {
@@ -30,6 +35,25 @@ public final class Changes implements AutoCloseable {
     pulse = new Pulse(silence.plus(query.every()));
     reader = new EventReader(gateways, silence, pulse, new Events());
     reader.start("nearwatch-changes");
+    if (query.after().isEmpty()) {
+      awaitPresent(Collections.max(List.of(gateways.patience, gateways.answerWait)));
+    }
+  }
+
+  /** Only a gateway knows the present's position, so the caller must not go on without it. */
+  private void awaitPresent(Duration patience) {
+    try {
+      CompletableFuture.anyOf(placed, done()).get(TimeUnit.MILLISECONDS.convert(patience), TimeUnit.MILLISECONDS);
+    } catch (ExecutionException e) {
+      // The caller has this from done().
+    } catch (InterruptedException e) {
+      done().completeExceptionally(e);
+      close();
+      Thread.currentThread().interrupt();
+    } catch (TimeoutException e) {
+      close();
+      throw new NearwatchException(0, "no gateway has begun a stream from now within " + patience.toSeconds() + " s");
+    }
   }
 
   /**
@@ -52,6 +76,8 @@ public final class Changes implements AutoCloseable {
 
     @Override
     public void take(String event, String id, String json) {
+      // A gateway of 0.4.0 tells no position before its first event.
+      placed.complete(null);
       if (event.equals("change")) {
         Event data = Json.answer(json, Event.class);
         var change =
@@ -69,9 +95,17 @@ public final class Changes implements AutoCloseable {
       }
     }
 
+    @Override
+    public void beginAfter(long position, @Nullable String run) {
+      if (query.after().isEmpty()) {
+        resumeFrom(position, run);
+      }
+    }
+
     private void resumeFrom(long position, @Nullable String run) {
       ChangeQuery before = query;
       query = (run == null ? query : query.inRun(run)).resumed(position);
+      placed.complete(null);
       if (!query.equals(before)) {
         pulse.madeHeadway();
         reader.tell(() -> listener.onResumable(position, query.run()));

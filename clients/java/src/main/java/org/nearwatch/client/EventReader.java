@@ -24,6 +24,9 @@ final class EventReader {
      */
     default void begin(boolean afresh, @Nullable String run) {}
 
+    /** The gateway says after which position it does so. */
+    default void beginAfter(long position, @Nullable String run) {}
+
     /** A {@link NearwatchException} ends the connection. */
     void take(String event, String id, String json);
 
@@ -142,9 +145,9 @@ final class EventReader {
       String data = "";
       upload.streamBegan();
       pulse.connected();
-      source.begin(
-          answer.headers().firstValue("Nearwatch-Afresh").isPresent(),
-          answer.headers().firstValue("Nearwatch-Run").orElse(null));
+      String run = answer.headers().firstValue("Nearwatch-Run").orElse(null);
+      source.begin(answer.headers().firstValue("Nearwatch-Afresh").isPresent(), run);
+      answer.headers().firstValueAsLong("Nearwatch-After").ifPresent(position -> source.beginAfter(position, run));
       while (goesOn()) {
         long askedNanos = System.nanoTime();
         String line = lines.next(silence);

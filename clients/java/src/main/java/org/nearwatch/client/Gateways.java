@@ -37,7 +37,7 @@ final class Gateways {
   private final HttpClient http;
   private final List<String> urls;
   private final @Nullable String token;
-  private final Duration patience;
+  final Duration patience;
   private final AtomicInteger current;
 
   /** The URLs that have shown a bad certificate since any gateway last answered. */

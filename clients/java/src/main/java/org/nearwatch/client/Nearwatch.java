@@ -187,7 +187,12 @@ public final class Nearwatch implements AutoCloseable {
     return new Watch(gateways, silence, ids, known, listener);
   }
 
-  /** Follows the changes of all subscriptions, or of a part of them, until it is closed. */
+  /**
+   * Follows the changes of all subscriptions, or of a part of them, until it is closed. For {@link
+   * ChangeQuery#fromNow} it returns once the stream has begun, so that no later match is missed.
+   *
+   * @throws NearwatchException if that takes longer than the patience
+   */
   public Changes changes(ChangeQuery query, ChangeListener listener) {
     hasWatched = true;
     return new Changes(gateways, silence, query, listener);

@@ -1,5 +1,6 @@
 package org.nearwatch.client;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -70,6 +71,32 @@ class ChangesTest {
     assertThat(seen).hasSize(2);
     assertThat(seen.get(0).order()).containsExactly(11L, 3L);
     assertThat(seen.get(0).added()).map(Match::position).containsExactly(11L);
+  }
+
+  @Test
+  void nowIsFixedBeforeTheCallReturnsAndOutlastsAConnectionWithNoEvent() throws IOException {
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    var feedEnd = new AtomicLong(7);
+    List<String> queries = new CopyOnWriteArrayList<>();
+    server.createContext(
+        "/v1/changes",
+        exchange -> {
+          int status = List.of(503, 503, 200, 403).get(queries.size());
+          queries.add(exchange.getRequestURI().getQuery());
+          exchange.getResponseHeaders().add("Nearwatch-After", feedEnd.toString());
+          exchange.sendResponseHeaders(status, 0);
+          exchange.close();
+        });
+    server.start();
+    try (Nearwatch client =
+            Nearwatch.at("http://127.0.0.1:" + server.getAddress().getPort()).connect();
+        Changes changes = client.changes(ChangeQuery.fromNow(), change -> {})) {
+      feedEnd.incrementAndGet();
+      assertThatThrownBy(changes.done()::join).hasMessageContaining("HTTP status 403");
+    } finally {
+      server.stop(0);
+    }
+    assertThat(queries.get(3)).endsWith("&after=7");
   }
 
   @Test

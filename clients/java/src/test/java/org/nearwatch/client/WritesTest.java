@@ -147,6 +147,38 @@ class WritesTest {
     assertThat(stored).hasSize(6003);
   }
 
+  /** Unlike subscribes, they keep their places, so that none can undo its own withdrawal. */
+  @ParameterizedTest
+  @ValueSource(ints = {429, 503})
+  void refusedPostsHoldUpNoOtherOfTheirBatchAndAreEachStoredOnceInOrder(int status) throws InterruptedException {
+    var isFull = new AtomicBoolean(true);
+    var lastRefused = new AtomicInteger();
+    batchStatus = request -> {
+      if (isFull.get()) {
+        lastRefused.set(request);
+      }
+      return 200;
+    };
+    lineStatus = (path, id) -> id.startsWith("refused") && paths.size() == lastRefused.get() ? status : 200;
+    List<String> ids = new ArrayList<>();
+    try (Nearwatch client = connect()) {
+      List<CompletableFuture<Receipt>> refused = new ArrayList<>();
+      for (int round = 0; round < 3; round++) {
+        client.post(post("other")).join();
+        for (int i = 0; i < 2000; i++) {
+          ids.add("refused" + refused.size());
+          refused.add(client.post(post("refused" + refused.size())));
+        }
+      }
+      client.withdraw("refused0");
+      assertThat(refused).noneMatch(CompletableFuture::isDone);
+      isFull.set(false);
+    }
+    ids.addAll(0, List.of("other", "other", "other"));
+    ids.add("refused0");
+    assertThat(stored).isEqualTo(ids);
+  }
+
   @Test
   void aFullBatchThatIsRefusedSinglyHoldsUpNoOther() throws InterruptedException {
     var isLost = new AtomicBoolean(true);

@@ -115,6 +115,7 @@ final class ChangeCall implements ChangeSink {
   @Override
   public void started(ChangeStream started) {
     stream = started;
+    exchange.headers.set("Nearwatch-After", started.known());
     exchange.stream(
         new Streaming(
             caller, Right.CHANGES, this::sweep, () -> exchange.onEventLoop(started::close)));
