@@ -4,7 +4,7 @@
 
 **Cause.** The gateway refuses a whole batch that has a post, and the clients let only unsubscribes overtake refused writes.
 
-**Fix.** Withdrawals overtake too, but never a write to their own post. So the Kafka sink writes the tombstones of its present poll. [Later polls still wait](kafka-fencing.md).
+**Fix.** Withdrawals overtake too, but never a write to their own post. So the Kafka sink writes the tombstones of its present poll. Later polls [needed more](bug-kafka-full-store.md).
 
 **Cost.** After two refusals for want of room, a withdrawal may be stored before earlier writes to other posts.
 

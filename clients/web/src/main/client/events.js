@@ -38,7 +38,11 @@ export async function* events(open, connection, pulse, silenceMs, openSilenceMs)
   let id = "";
   let data = "";
   pulse.connected();
-  yield { name: headers.has("nearwatch-afresh") ? AFRESH : BEGUN, data: headers.get("nearwatch-run") ?? "", id: headers.get("nearwatch-after") ?? "" };
+  yield {
+    name: headers.has("nearwatch-afresh") ? AFRESH : BEGUN,
+    data: headers.get("nearwatch-run") ?? "",
+    id: headers.get("nearwatch-after") ?? "",
+  };
   for (;;) {
     const askedAt = performance.now();
     const chunk = reader && (await inTime(reader.read())).value;

@@ -399,7 +399,7 @@ export declare class Nearwatch {
      * @param {number} [options.part] Which of the `parts` to follow, counted from 0.
      * @param {number} [options.parts] Among how many readers the subscriptions are divided: 1.
      * @param {number} [options.everyMs] Changes within this time may be merged: a second.
-     * @returns {Watch}
+     * @returns {Watch & {readonly started: Promise<void>}} No match is missed that comes after `started` resolves.
      */
     changes(listener: ChangeListener, { after, run, part, parts, everyMs }?: {
         after?: number;
@@ -407,7 +407,9 @@ export declare class Nearwatch {
         part?: number;
         parts?: number;
         everyMs?: number;
-    }): Watch;
+    }): Watch & {
+        readonly started: Promise<void>;
+    };
     /**
      * Any other call that has no body and is safe to repeat, such as `GET /v1/cluster`.
      * @param {string} method

@@ -109,7 +109,8 @@ interface Destination {
     public Optional<Live> livePost(String id) throws InterruptedException {
       // No path can name the ids that are dots.
       return (Ids.canBeStored(id) && !id.matches("\\.\\.?"))
-          ? (claim == null ? client.livePost(id) : claim.livePost(id)).map(post -> new Live(post.position(), fieldsOf(post)))
+          ? (claim == null ? client.livePost(id) : claim.livePost(id))
+              .map(post -> new Live(post.position(), fieldsOf(post)))
           : Optional.empty();
     }
 

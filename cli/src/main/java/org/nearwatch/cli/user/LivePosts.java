@@ -1,6 +1,5 @@
 package org.nearwatch.cli.user;
 
-import java.util.concurrent.ConcurrentSkipListSet;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayDeque;
 import java.util.Optional;
@@ -8,6 +7,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Semaphore;
 
 /** Reads live posts by id, many at a time. */

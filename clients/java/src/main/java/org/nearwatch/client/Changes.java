@@ -1,12 +1,12 @@
 package org.nearwatch.client;
 
-import java.util.Collections;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.ExecutionException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +43,8 @@ public final class Changes implements AutoCloseable {
   /** Only a gateway knows the present's position, so the caller must not go on without it. */
   private void awaitPresent(Duration patience) {
     try {
-      CompletableFuture.anyOf(placed, done()).get(TimeUnit.MILLISECONDS.convert(patience), TimeUnit.MILLISECONDS);
+      CompletableFuture.anyOf(placed, done())
+          .get(TimeUnit.MILLISECONDS.convert(patience), TimeUnit.MILLISECONDS);
     } catch (ExecutionException e) {
       // The caller has this from done().
     } catch (InterruptedException e) {
@@ -52,7 +53,8 @@ public final class Changes implements AutoCloseable {
       Thread.currentThread().interrupt();
     } catch (TimeoutException e) {
       close();
-      throw new NearwatchException(0, "no gateway has begun a stream from now within " + patience.toSeconds() + " s");
+      throw new NearwatchException(
+          0, "no gateway has begun a stream from now within " + patience.toSeconds() + " s");
     }
   }
 

@@ -1,5 +1,6 @@
 package org.nearwatch.client;
 
+import java.util.Optional;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -21,15 +22,20 @@ public final class Claim {
   volatile boolean isSpent;
 
   Claim(Nearwatch client, WriteBatcher writes, String source, OptionalLong epoch) {
-this.client = client;
+    this.client = client;
     this.writes = writes;
-this.epoch = epoch;
+    this.epoch = epoch;
     fence = epoch.isPresent() ? Claiming.fence(source, epoch.getAsLong()) : null;
   }
 
   /** False until an upgrade from 0.4.0 is finalized. The writes are then like the client's own. */
   public boolean isEnforced() {
     return fence != null;
+  }
+
+  /** Its position in the feed, if it is enforced. */
+  public OptionalLong epoch() {
+    return epoch;
   }
 
   /**

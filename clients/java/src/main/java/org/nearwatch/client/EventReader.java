@@ -147,7 +147,10 @@ final class EventReader {
       pulse.connected();
       String run = answer.headers().firstValue("Nearwatch-Run").orElse(null);
       source.begin(answer.headers().firstValue("Nearwatch-Afresh").isPresent(), run);
-      answer.headers().firstValueAsLong("Nearwatch-After").ifPresent(position -> source.beginAfter(position, run));
+      answer
+          .headers()
+          .firstValueAsLong("Nearwatch-After")
+          .ifPresent(position -> source.beginAfter(position, run));
       while (goesOn()) {
         long askedNanos = System.nanoTime();
         String line = lines.next(silence);

@@ -150,16 +150,19 @@ class WritesTest {
   /** Unlike subscribes, they keep their places, so that none can undo its own withdrawal. */
   @ParameterizedTest
   @ValueSource(ints = {429, 503})
-  void refusedPostsHoldUpNoOtherOfTheirBatchAndAreEachStoredOnceInOrder(int status) throws InterruptedException {
+  void refusedPostsHoldUpNoOtherOfTheirBatchAndAreEachStoredOnceInOrder(int status)
+      throws InterruptedException {
     var isFull = new AtomicBoolean(true);
     var lastRefused = new AtomicInteger();
-    batchStatus = request -> {
-      if (isFull.get()) {
-        lastRefused.set(request);
-      }
-      return 200;
-    };
-    lineStatus = (path, id) -> id.startsWith("refused") && paths.size() == lastRefused.get() ? status : 200;
+    batchStatus =
+        request -> {
+          if (isFull.get()) {
+            lastRefused.set(request);
+          }
+          return 200;
+        };
+    lineStatus =
+        (path, id) -> id.startsWith("refused") && paths.size() == lastRefused.get() ? status : 200;
     List<String> ids = new ArrayList<>();
     try (Nearwatch client = connect()) {
       List<CompletableFuture<Receipt>> refused = new ArrayList<>();

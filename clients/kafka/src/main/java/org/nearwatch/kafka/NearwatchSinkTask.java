@@ -12,6 +12,7 @@ import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
@@ -23,14 +24,20 @@ import org.apache.kafka.connect.sink.SinkTask;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.client.Nearwatch;
 import org.nearwatch.client.NearwatchException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Returns from {@link #put} only once the cluster has acknowledged the records, so Connect commits
- * no offset before that. See journal/kafka-sink.md.
+ * Commits an offset only once the cluster has acknowledged the records before it. See
+ * journal/kafka-sink.md.
  */
 public final class NearwatchSinkTask extends SinkTask {
+  private static final Logger LOG = LoggerFactory.getLogger(NearwatchSinkTask.class);
+
   /** The certificate is not trusted, which the client tries again at other gateways. */
   private static final int UNTRUSTED = 495;
+
+  private static final int NO_ROOM = 429;
 
   /** Before a poll is tried again. It varies, so that two connectors of one topic take turns. */
   private static final int MOST_PAUSE_MILLIS = 2000;
@@ -40,6 +47,9 @@ public final class NearwatchSinkTask extends SinkTask {
 
   private final Duration patience;
   private final FailedPoll poll = new FailedPoll();
+  private final HeldPoll held = new HeldPoll();
+  private long refusedNanos;
+  private @Nullable PartitionOwnership ownership;
   private final List<Future<Void>> deadLetters = new ArrayList<>();
   private @Nullable PartitionClaims claims;
   private @Nullable Nearwatch client;
@@ -64,7 +74,8 @@ public final class NearwatchSinkTask extends SinkTask {
     var settings = new SinkSettings(given);
     fields = settings.postFields();
     client = settings.connect(patience);
-    claims = new PartitionClaims(client, PartitionOwnership.of(context));
+    ownership = PartitionOwnership.of(context);
+    claims = new PartitionClaims(client, ownership, settings.sourcePrefix());
   }
 
   @Override
@@ -76,46 +87,118 @@ public final class NearwatchSinkTask extends SinkTask {
   public void close(Collection<TopicPartition> partitions) {
     requireNonNull(claims).drop(partitions);
     poll.revoke(partitions);
+    held.revoke(partitions);
+    requireNonNull(ownership).revoke(partitions);
   }
 
+  /**
+   * Leaves Connect nothing to commit. Its commits would drop the tenure, and with {@code
+   * group.protocol=consumer} they make a worker of 4.4 fail the task at the next rebalance.
+   */
   @Override
   public Map<TopicPartition, OffsetAndMetadata> preCommit(
       Map<TopicPartition, OffsetAndMetadata> offsets) {
-    Map<TopicPartition, OffsetAndMetadata> written = new HashMap<>(offsets);
+    Map<TopicPartition, Long> written = new HashMap<>();
+    offsets.forEach((partition, offset) -> written.put(partition, offset.offset()));
+    held.unwritten(List.of()).forEach(written::replace);
+    written.keySet().retainAll(requireNonNull(ownership).partitions());
     written.keySet().removeIf(poll::overstates);
-    return written;
+    try {
+      ownership.commit(written.keySet(), each -> requireNonNull(written.get(each)));
+    } catch (RetriableException e) {
+      LOG.warn("The offsets were not committed", e);
+    }
+    return Map.of();
   }
 
   @Override
   public void put(Collection<SinkRecord> given) {
     List<SinkRecord> records = poll.begin(given);
+    held.begin(records);
     try {
-      write(records);
+      if (held.isHolding()) {
+        readOn(records);
+      } else {
+        if (!findsRoom(held.stillDue(records), records)) {
+          held.hold(records);
+        }
+        held.end(records);
+      }
     } catch (RetriableException e) {
-      // They are fenced, or a try is still under way, which the next claims will fence.
-      requireNonNull(claims).drop(records.stream().map(PartitionOwnership::partitionOf).toList());
-      context.timeout(ThreadLocalRandom.current().nextInt(MOST_PAUSE_MILLIS) + 1L);
+      pollSoon();
       throw e;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new ConnectException(e);
     }
     poll.written();
-    if (records.isEmpty()) {
-      return;
+    if (held.isHolding()) {
+      pollSoon();
     }
-    batchName = UUID.randomUUID();
-    // By default a crash would replay a minute, and bring that minute's sold items back for a
-    // moment.
-    context.requestCommit();
   }
 
-  private void write(List<SinkRecord> records) throws InterruptedException {
+  private void pollSoon() {
+    context.timeout(ThreadLocalRandom.current().nextInt(MOST_PAUSE_MILLIS) + 1L);
+  }
+
+  /** Writes only a poll's tombstones. At most half of the time goes to tries of the held poll. */
+  private void readOn(List<SinkRecord> records) throws InterruptedException {
+    boolean canReadOn = held.canReadOn();
+    if (canReadOn) {
+      List<SinkRecord> tombstones = records.stream().filter(each -> each.value() == null).toList();
+      List<SinkRecord> good = new ArrayList<>(tombstones);
+      write(tombstones, records, (bad, cause) -> good.remove(bad));
+      good.forEach(held::wroteEarly);
+    }
+    boolean isDue =
+        !canReadOn || records.isEmpty() || System.nanoTime() - refusedNanos >= patience.toNanos();
+    boolean isWritten = isDue && findsRoom(held.records(), records);
+    if (!isWritten && !canReadOn) {
+      throw new RetriableException("the cluster has no room, even after the tombstones ahead");
+    }
+    held.passOver(records);
+    held.end(records);
+    if (isWritten) {
+      context.offset(held.release());
+    }
+  }
+
+  /** Writes the records, unless the cluster is full or too busy. */
+  private boolean findsRoom(List<SinkRecord> records, List<SinkRecord> polled)
+      throws InterruptedException {
+    try {
+      write(records, polled, this::report);
+    } catch (RetriableException e) {
+      if (e.getCause() instanceof NearwatchException refusal && refusal.status() == NO_ROOM) {
+        LOG.warn("Only tombstones are written for now: {}", refusal.getMessage());
+        refusedNanos = System.nanoTime();
+        return false;
+      }
+      throw e;
+    }
+    if (!records.isEmpty() || !polled.isEmpty()) {
+      batchName = UUID.randomUUID();
+      // By default a crash would replay a minute, and bring its sold items back for a moment.
+      context.requestCommit();
+    }
+    return true;
+  }
+
+  private void write(
+      List<SinkRecord> records,
+      List<SinkRecord> polled,
+      BiConsumer<SinkRecord, RuntimeException> onBad)
+      throws InterruptedException {
     deadLetters.clear();
     try {
-      var claimOf = requireNonNull(claims).holdFor(records);
-      new RecordBatchWriter(claimOf, requireNonNull(fields), batchName, this::report)
-          .write(records);
+      var claimOf = requireNonNull(claims).holdFor(held.unwritten(polled));
+      try {
+        new RecordBatchWriter(claimOf, requireNonNull(fields), batchName, onBad).write(records);
+      } catch (NearwatchException e) {
+        // They are fenced, or a try is still under way, which the next claims will fence.
+        claims.drop(records.stream().map(PartitionOwnership::partitionOf).toList());
+        throw e;
+      }
       // Connect waits for these before its own commits, but not before that of a claim.
       for (Future<Void> letter : deadLetters) {
         letter.get();

@@ -3,13 +3,16 @@ package org.nearwatch.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import java.time.Instant;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.Function;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.RetriableException;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.nearwatch.client.Claim;
@@ -23,46 +26,61 @@ import org.slf4j.LoggerFactory;
  * <p>A claim is used only if Kafka confirms, after it was made, that the task owns the partition.
  * So every later owner claims later, and ends it. A task that was replaced can still claim, but
  * then writes nothing, and the owner only has to claim again.
+ *
+ * <p>Kafka orders only the tasks of one connector. So a connector that is new to a partition also
+ * claims a second source, once, and that epoch is its <em>tenure</em>. A claim is used only if the
+ * tenure still held after it was made.
  */
 final class PartitionClaims {
   private static final Logger LOG = LoggerFactory.getLogger(PartitionClaims.class);
 
-  /** Each takes two calls, and Connect must poll again before Kafka takes the partitions away. */
+  /**
+   * Each takes up to five calls, and Connect must poll again before Kafka takes the partitions
+   * away.
+   */
   private static final int CLAIMS_A_POLL = 200;
+
+  private static final String TENURE = ":tenure";
 
   private final Nearwatch client;
   private final PartitionOwnership ownership;
   private final Map<TopicPartition, Claim> held = new HashMap<>();
+  private final String prefix;
   private boolean hasWarned;
 
-  PartitionClaims(Nearwatch client, PartitionOwnership ownership) {
+  PartitionClaims(Nearwatch client, PartitionOwnership ownership, String prefix) {
+    this.prefix = prefix;
     this.client = client;
     this.ownership = ownership;
   }
 
   /** Claims all the task's partitions that it does not hold, and gives each record's claim. */
-  Function<SinkRecord, Claim> holdFor(Collection<SinkRecord> records) throws InterruptedException {
+  Function<SinkRecord, Claim> holdFor(Map<TopicPartition, Long> unwritten)
+      throws InterruptedException {
     List<TopicPartition> wanted =
         ownership.partitions().stream()
             .filter(each -> !held.containsKey(each))
             .limit(CLAIMS_A_POLL)
             .toList();
     if (!wanted.isEmpty()) {
-      // This one only keeps a task that is cut off from Kafka from disturbing its successor.
-      ownership.prove(wanted, records);
+      // This one keeps a task that is cut off from Kafka from disturbing its successor.
+      Instant ownedAt = Instant.now();
+      ownership.prove(wanted, unwritten);
       Map<TopicPartition, Claim> made = new HashMap<>();
       for (TopicPartition each : wanted) {
-        Claim claim = client.claim(sourceOf(each));
+        Claim claim = claim(each, ownedAt, unwritten);
         if (!claim.isEnforced()) {
           warnOnce();
           return record -> claim;
         }
         made.put(each, claim);
       }
-      ownership.prove(wanted, records);
+      ownership.prove(wanted, unwritten);
+      // A tenure that a restore has ended is claimed anew only now that Kafka has forgotten it.
+      made.keySet().removeIf(each -> ownership.tenure(each).isEmpty());
       held.putAll(made);
       hasWarned = false;
-      LOG.info("Claimed {}, so no task that had them before can write", wanted);
+      LOG.info("Claimed {}, so no task that had them before can write", made.keySet());
     }
     if (!held.keySet().containsAll(ownership.partitions())) {
       throw new RetriableException("more partitions are still to be claimed");
@@ -70,13 +88,46 @@ final class PartitionClaims {
     return record -> requireNonNull(held.get(PartitionOwnership.partitionOf(record)));
   }
 
+  private Claim claim(
+      TopicPartition partition, Instant ownedAt, Map<TopicPartition, Long> unwritten)
+      throws InterruptedException {
+    String source = sourceOf(partition);
+    if (ownership.tenure(partition).isEmpty()) {
+      Claim tenure = client.claim(source + TENURE, ownedAt);
+      if (!tenure.isEnforced()) {
+        return tenure;
+      }
+      ownership.setTenure(partition, tenure.epoch());
+    }
+    Claim claim = client.claim(source);
+    if (!claim.isEnforced()) {
+      return claim;
+    }
+    long newest = epochOf(source + TENURE);
+    if (newest == ownership.tenure(partition).orElseThrow()) {
+      return claim;
+    } else if (newest <= epochOf("kafka:none")) {
+      ownership.setTenure(partition, OptionalLong.empty());
+      return claim;
+    }
+    // A task that has lost the partition may only have seen the tenure of its own successor.
+    ownership.prove(List.of(partition), unwritten);
+    throw new ConnectException(
+        "a newer connector has taken over %s, and this one would undo its writes; delete this one, or reset its offsets to take the topic back, or give each its own %s if their ids differ"
+            .formatted(partition, SinkSettings.SOURCE));
+  }
+
+  private long epochOf(String source) throws InterruptedException {
+    return client.call("GET", "/v1/sources/" + source).required("epoch").asLong();
+  }
+
   void drop(Collection<TopicPartition> partitions) {
     partitions.forEach(held::remove);
   }
 
   /** It leaves out the connector's name, so a connector also fences one that it replaces. */
-  private static String sourceOf(TopicPartition partition) {
-    UUID topic = UUID.nameUUIDFromBytes(partition.topic().getBytes(UTF_8));
+  private String sourceOf(TopicPartition partition) {
+    UUID topic = UUID.nameUUIDFromBytes((prefix + partition.topic()).getBytes(UTF_8));
     return "kafka:" + topic + ":" + partition.partition();
   }
 

@@ -4,8 +4,11 @@ import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
@@ -16,9 +19,22 @@ import org.apache.kafka.connect.errors.RetriableException;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTaskContext;
 
-/** Asks Kafka whether a task still owns its partitions. Confined to the task's thread. */
-record PartitionOwnership(Consumer<?, ?> consumer) {
+/**
+ * Commits a task's offsets, and so learns whether it still owns its partitions. With each goes the
+ * connector's {@linkplain PartitionClaims tenure}. Confined to the task's thread.
+ */
+final class PartitionOwnership {
   private static final Duration WAIT = Duration.ofSeconds(15);
+  private static final String TENURE = "nearwatch tenure ";
+
+  private final Consumer<?, ?> consumer;
+
+  /** The metadata of each partition's commits. */
+  private final Map<TopicPartition, String> notes = new HashMap<>();
+
+  private PartitionOwnership(Consumer<?, ?> consumer) {
+    this.consumer = consumer;
+  }
 
   /** Connect's API tells a task neither its generation nor whether a commit has succeeded. */
   static PartitionOwnership of(SinkTaskContext context) {
@@ -47,23 +63,54 @@ record PartitionOwnership(Consumer<?, ?> consumer) {
   /**
    * Commits the offsets at which the task stands, which Kafka lets only the partitions' owner do.
    *
-   * @param unwritten the records that were read, but must not be committed yet
+   * @param unwritten the first offsets that were read, but must not be committed yet
    */
-  void prove(Collection<TopicPartition> partitions, Collection<SinkRecord> unwritten) {
-    Map<TopicPartition, Long> firsts = new HashMap<>();
-    unwritten.forEach(each -> firsts.putIfAbsent(partitionOf(each), each.originalKafkaOffset()));
+  void prove(Collection<TopicPartition> partitions, Map<TopicPartition, Long> unwritten) {
+    commit(
+        partitions,
+        each -> unwritten.containsKey(each) ? unwritten.get(each) : consumer.position(each, WAIT));
+  }
+
+  /** Throws a {@link RetriableException} unless Kafka confirms it. */
+  void commit(Collection<TopicPartition> partitions, ToLongFunction<TopicPartition> offsetOf) {
     try {
+      Set<TopicPartition> unread = new HashSet<>(partitions);
+      unread.removeAll(notes.keySet());
+      Map<TopicPartition, OffsetAndMetadata> last =
+          unread.isEmpty() ? Map.of() : consumer.committed(unread, WAIT);
       Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
       for (TopicPartition each : partitions) {
-        long offset = firsts.computeIfAbsent(each, idle -> consumer.position(idle, WAIT));
-        offsets.put(each, new OffsetAndMetadata(offset));
+        OffsetAndMetadata before = last.get(each);
+        notes.putIfAbsent(each, before == null ? "" : before.metadata());
+        offsets.put(each, new OffsetAndMetadata(offsetOf.applyAsLong(each), notes.get(each)));
       }
       consumer.commitSync(offsets, WAIT);
-    } catch (KafkaException e) {
-      if (e instanceof WakeupException) {
-        consumer.wakeup(); // It was meant for Connect's own loop, to pause or stop the task.
+    } catch (WakeupException e) {
+      // It was meant for Connect's own loop, to pause or stop the task.
+      try {
+        commit(partitions, offsetOf);
+      } finally {
+        consumer.wakeup();
       }
+    } catch (KafkaException e) {
       throw new RetriableException("Kafka has not confirmed that this task owns " + partitions, e);
     }
+  }
+
+  /** Of a partition that was proved. There is none once somebody has set the offset by hand. */
+  OptionalLong tenure(TopicPartition partition) {
+    String note = notes.getOrDefault(partition, "");
+    return note.matches(TENURE + "\\d{1,18}")
+        ? OptionalLong.of(Long.parseLong(note.substring(TENURE.length())))
+        : OptionalLong.empty();
+  }
+
+  /** For the next commits. */
+  void setTenure(TopicPartition partition, OptionalLong epoch) {
+    notes.put(partition, epoch.isPresent() ? TENURE + epoch.getAsLong() : "");
+  }
+
+  void revoke(Collection<TopicPartition> partitions) {
+    partitions.forEach(notes::remove);
   }
 }

@@ -13,6 +13,7 @@ import org.nearwatch.client.Nearwatch;
 
 /** The connector's own settings. */
 final class SinkSettings extends AbstractConfig {
+  static final String SOURCE = "nearwatch.source";
   private static final String URLS = "nearwatch.urls";
   private static final String TOKEN = "nearwatch.token";
   private static final String AUTHORITY = "nearwatch.ca";
@@ -69,6 +70,12 @@ final class SinkSettings extends AbstractConfig {
             Importance.HIGH,
             "The path of the cluster's ca.crt.")
         .define(
+            SOURCE,
+            ConfigDef.Type.STRING,
+            "",
+            Importance.LOW,
+            "A name of its own, for a connector that runs beside another of the same topic name.")
+        .define(
             CHECKS_ISOLATION,
             ConfigDef.Type.BOOLEAN,
             true,
@@ -88,6 +95,11 @@ final class SinkSettings extends AbstractConfig {
             "",
             Importance.MEDIUM,
             "Fields that are only shown with a post.");
+  }
+
+  /** No topic's name has a space. */
+  String sourcePrefix() {
+    return getString(SOURCE).isEmpty() ? "" : getString(SOURCE) + " ";
   }
 
   PostMapping postFields() {

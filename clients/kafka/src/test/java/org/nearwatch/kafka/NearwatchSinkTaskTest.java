@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.consumer.CommitFailedException;
@@ -31,7 +32,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nearwatch.client.Json;
 import org.nearwatch.client.NearwatchException;
-import org.nearwatch.testkit.KnownBug;
 
 /** A task against a stand-in gateway, which refuses a post whose text is a status. */
 class NearwatchSinkTaskTest {
@@ -42,6 +42,10 @@ class NearwatchSinkTaskTest {
   private final Map<String, String> settings = new HashMap<>();
   private final List<JsonNode> sent = new CopyOnWriteArrayList<>();
   private final AtomicInteger epoch = new AtomicInteger();
+  private final Map<String, Integer> tenures = new ConcurrentHashMap<>();
+  private final AtomicInteger lastTenure = new AtomicInteger();
+  private volatile int restoredAt;
+  private volatile boolean hasRoom;
   private volatile int status = 200;
   private volatile boolean isFinalized = true;
   private volatile Runnable duringClaim = () -> {};
@@ -126,7 +130,7 @@ class NearwatchSinkTaskTest {
   @Test
   void aPauseThatFallsInAClaimStillReachesConnect() {
     worker.commitFailure = new WakeupException();
-    mustBeRepeated(records("good"));
+    task.put(records("good"));
     assertThatThrownBy(() -> worker.consumer.poll(Duration.ZERO))
         .isInstanceOf(WakeupException.class);
   }
@@ -149,16 +153,15 @@ class NearwatchSinkTaskTest {
     task.put(failed);
     assertThat(sent).hasSize(1);
     assertThat(task.preCommit(pastThePoll)).isEmpty();
+    assertThat(worker.committed).containsOnly(10L);
 
     task.put(records("good"));
-    assertThat(task.preCommit(pastThePoll)).isEqualTo(pastThePoll);
+    assertThat(task.preCommit(pastThePoll)).as("left for Connect to commit").isEmpty();
+    assertThat(worker.committed).endsWith(11L);
   }
 
   /** A full store refuses posts with 429, and takes the withdrawals that would make room. */
   @Test
-  @KnownBug(
-      value = "while the store is full, the sink does not reach tombstones behind its present poll",
-      failsWith = "[ids sent]")
   void aTombstoneOfALaterPollReachesAFullStore() {
     if (isTakenInThreeTries(records("429"))) {
       task.put(List.of(new SinkRecord("ads", 0, null, "sold", null, null, 11)));
@@ -168,6 +171,93 @@ class NearwatchSinkTaskTest {
     assertThat(worker.badOffsets).isEmpty();
     assertThat(worker.committed).containsOnly(10L);
     assertThat(sent("id")).as("ids sent").contains("sold");
+  }
+
+  @Test
+  void whatWasPassedOverIsReadAgainAndBringsNothingBack() {
+    List<SinkRecord> later =
+        List.of(ad("b", "old", 11), ad("c", "new", 12), ad("b", null, 13), ad("b", "again", 14));
+    var pastAll = Map.of(ADS, new OffsetAndMetadata(15));
+    task.put(records("429"));
+    task.put(later);
+    hasRoom = true;
+    task.put(List.of());
+    assertThat(task.preCommit(pastAll)).isEmpty();
+    assertThat(worker.committed).containsOnly(10L, 11L).endsWith(11L);
+    assertThat(worker.rewinds).isEqualTo(Map.of(ADS, 11L));
+
+    sent.clear();
+    later.forEach(record -> task.put(List.of(record)));
+    assertThat(sent("text")).containsExactly("new", "again");
+    assertThat(task.preCommit(pastAll)).isEmpty();
+    assertThat(worker.committed).endsWith(15L);
+  }
+
+  @Test
+  void aTombstoneThatWentAheadHidesNoRecordOfATopicThatIsMadeAnew() {
+    task.put(records("429"));
+    task.put(List.of(ad("b", null, 11)));
+    hasRoom = true;
+    task.put(List.of(ad("b", "anew", 0)));
+    assertThat(worker.rewinds).isEqualTo(Map.of(ADS, 0L));
+    task.put(List.of(ad("b", "anew", 0)));
+    assertThat(sent("text")).endsWith("anew");
+  }
+
+  @Test
+  void aConnectorThatWasReplacedWritesNothingUntilItsOffsetsAreReset() {
+    task.put(records("old"));
+    putWithAnotherConnector("new");
+    mustBeRepeated(records("fenced"));
+    rebalance();
+    assertThatThrownBy(() -> task.put(records("late")))
+        .isNotInstanceOf(RetriableException.class)
+        .hasMessageContaining("a newer connector has taken over ads-0");
+
+    rebalance();
+    worker.group.clear();
+    task.put(records("replayed"));
+    assertThat(sent("text")).containsExactly("old", "new", "fenced", "replayed");
+  }
+
+  @Test
+  void neitherAConnectorWithItsOwnSourceNorARestoreReplacesOne() {
+    task.put(records("first"));
+    settings.put("nearwatch.source", "north");
+    putWithAnotherConnector("other");
+    rebalance();
+    task.put(records("second"));
+    restoredAt = lastTenure.incrementAndGet();
+    rebalance();
+    mustBeRepeated(records("third"));
+    task.put(records("third"));
+    assertThat(sent("text")).containsExactly("first", "other", "second", "third");
+  }
+
+  @Test
+  void aPollOfMorePartitionsThanAreClaimedAtOnceIsSentAtItsSecondTry() {
+    List<SinkRecord> wide = new ArrayList<>();
+    for (int i = 0; i < 201; i++) {
+      wide.add(new SinkRecord("ads", i, null, "ad" + i, null, null, 10));
+    }
+    worker.consumer.assign(wide.stream().map(PartitionOwnership::partitionOf).toList());
+    mustBeRepeated(wide);
+    // This gateway has one epoch for all sources, so it fences all but the last.
+    mustBeRepeated(wide);
+    assertThat(sent).hasSize(201);
+  }
+
+  private void putWithAnotherConnector(String text) {
+    var other = new NearwatchSinkTask(Duration.ZERO);
+    other.initialize(new StandInWorker(ADS));
+    other.start(settings);
+    other.put(records(text));
+    other.stop();
+  }
+
+  private static SinkRecord ad(String id, String text, long offset) {
+    return new SinkRecord(
+        "ads", 0, null, id, null, text == null ? null : Map.of("text", text), offset);
   }
 
   @Test
@@ -232,8 +322,15 @@ class NearwatchSinkTaskTest {
   }
 
   private void answerClaim(HttpExchange exchange) throws IOException {
+    String source = exchange.getRequestURI().getPath().replaceAll("/v1/sources/|/claim", "");
     if (!isFinalized) {
       answer(exchange, 409, problem(409, ",'unfinalized':true"));
+    } else if (source.matches(".*:(tenure|none)")) {
+      if (exchange.getRequestMethod().equals("POST")) {
+        tenures.put(source, lastTenure.incrementAndGet());
+      }
+      int tenure = Math.max(tenures.getOrDefault(source, 0), restoredAt);
+      answer(exchange, 200, "{'position':1,'age_ms':1000000000000,'epoch':" + tenure + "}");
     } else if (exchange.getRequestMethod().equals("GET")) {
       answer(exchange, 200, "{'position':" + epoch + "}");
     } else if (Json.MAPPER.readTree(exchange.getRequestBody()).path("since").asInt()
@@ -252,7 +349,7 @@ class NearwatchSinkTaskTest {
       JsonNode write = Json.MAPPER.readTree(line);
       sent.add(write);
       boolean isFenced = isFinalized && !write.path("fence").asText().endsWith("@" + epoch);
-      int refusal = isFenced ? 409 : write.path("text").asInt();
+      int refusal = isFenced ? 409 : hasRoom ? 0 : write.path("text").asInt();
       String error = "{'error':" + problem(refusal, ",'fenced':" + isFenced) + "}\n";
       lines.append(refusal == 0 ? "{'position':1}\n" : error);
     }

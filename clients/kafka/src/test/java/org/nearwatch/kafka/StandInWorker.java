@@ -2,6 +2,7 @@ package org.nearwatch.kafka;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -10,6 +11,7 @@ import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.WakeupException;
 import org.apache.kafka.common.metrics.PluginMetrics;
 import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.apache.kafka.connect.sink.SinkTaskContext;
@@ -18,6 +20,11 @@ import org.apache.kafka.connect.sink.SinkTaskContext;
 final class StandInWorker implements SinkTaskContext {
   final List<Long> badOffsets = new ArrayList<>();
   final List<Long> committed = new ArrayList<>();
+
+  /** What Kafka keeps for the connector. */
+  final Map<TopicPartition, OffsetAndMetadata> group = new HashMap<>();
+
+  final Map<TopicPartition, Long> rewinds = new HashMap<>();
   volatile KafkaException commitFailure;
 
   final MockConsumer<byte[], byte[]> consumer =
@@ -25,9 +32,18 @@ final class StandInWorker implements SinkTaskContext {
         @Override
         public void commitSync(Map<TopicPartition, OffsetAndMetadata> offsets, Duration wait) {
           if (commitFailure != null) {
-            throw commitFailure;
+            KafkaException failure = commitFailure;
+            commitFailure = failure instanceof WakeupException ? null : failure;
+            throw failure;
           }
           offsets.values().forEach(each -> committed.add(each.offset()));
+          group.putAll(offsets);
+        }
+
+        @Override
+        public Map<TopicPartition, OffsetAndMetadata> committed(
+            Set<TopicPartition> partitions, Duration wait) {
+          return group;
         }
       };
 
@@ -60,7 +76,9 @@ final class StandInWorker implements SinkTaskContext {
   }
 
   @Override
-  public void offset(Map<TopicPartition, Long> offsets) {}
+  public void offset(Map<TopicPartition, Long> offsets) {
+    rewinds.putAll(offsets);
+  }
 
   @Override
   public void offset(TopicPartition partition, long offset) {}

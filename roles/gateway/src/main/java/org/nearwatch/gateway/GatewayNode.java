@@ -193,11 +193,13 @@ public final class GatewayNode implements Node {
   }
 
   /**
-   * Gives the newest live post with an id, or null, as of {@code minPosition} or later. {@link #NEWEST} is past all that was acknowledged or shown
-   * before. The cluster must have a store.
+   * Gives the newest live post with an id, or null, as of {@code minPosition} or later. {@link
+   * #NEWEST} is past all that was acknowledged or shown before. The cluster must have a store.
    */
-  public void livePost(byte[] id, long minPosition, Consumer<@Nullable Stored> done, Consumer<Problem> failed) {
-    this.<List<Stored>>askStore(minPosition,
+  public void livePost(
+      byte[] id, long minPosition, Consumer<@Nullable Stored> done, Consumer<Problem> failed) {
+    this.<List<Stored>>askStore(
+        minPosition,
         (position, reply) -> store.lookUp(id, position, reply),
         live -> done.accept(live.isEmpty() ? null : live.getLast()),
         failed);
@@ -210,11 +212,18 @@ public final class GatewayNode implements Node {
       int limit,
       Consumer<Listing> done,
       Consumer<Problem> failed) {
-    askStore(NEWEST, (position, reply) -> store.list(owner, after, position, limit, reply), done, failed);
+    askStore(
+        NEWEST,
+        (position, reply) -> store.list(owner, after, position, limit, reply),
+        done,
+        failed);
   }
 
-  private <T> void askStore(long minPosition,
-      BiConsumer<Long, StoreClient.Reply<T>> ask, Consumer<T> done, Consumer<Problem> failed) {
+  private <T> void askStore(
+      long minPosition,
+      BiConsumer<Long, StoreClient.Reply<T>> ask,
+      Consumer<T> done,
+      Consumer<Problem> failed) {
     StoreClient.Reply<T> reply =
         new StoreClient.Reply<>() {
           @Override
@@ -228,8 +237,8 @@ public final class GatewayNode implements Node {
           }
         };
     resolve(
-minPosition,
- position -> ask.accept(position, reply),
+        minPosition,
+        position -> ask.accept(position, reply),
         () -> failed.accept(Problem.unavailable(NO_LEADER)));
   }
 

@@ -1,11 +1,11 @@
 package org.nearwatch.log;
 
-import org.nearwatch.feed.SourceClaim;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.nearwatch.core.record.Terms;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.feed.SourceClaim;
 import org.nearwatch.feed.SourceId;
 
 /**

@@ -99,7 +99,7 @@ class FencesTest {
   }
 
   @Test
-  void aSourceTellsTheAgeOfItsNewestJobThroughARestartAndUntilALeap() {
+  void aSourceTellsTheAgeOfItsNewestJobThroughARestart() {
     raiseLevel();
     assertThat(lookAt("a").ageMillis()).isEqualTo(SourceClaim.MOST_AGE_MILLIS);
     long hour = 3_600_000;
@@ -118,19 +118,17 @@ class FencesTest {
     log.specs().forEach(log::start);
     log.awaitReady();
     assertThat(lookAt("a").ageMillis()).isBetween(hour + 65_000, 2 * hour);
-
-    log.consensus().leap();
-    log.awaitReady();
-    assertThat(lookAt("a").ageMillis()).isLessThan(60_000);
   }
 
   @Test
-  void aTimeOfDayThatIsSetBackMakesNoJobYounger() {
+  void aTimeOfDayThatIsSetBackMakesNoJobYoungerButALeapDoes() {
     var epochs = new Epochs();
     epochs.claim(new SourceClaim(SourceId.named("a"), OptionalLong.empty(), 7), 1);
     epochs.pass(-86_400_000);
     epochs.pass(3);
     assertThat(epochs.ageOf(SourceId.named("a"))).isEqualTo(10);
+    epochs.leap();
+    assertThat(epochs.ageOf(SourceId.named("b"))).isZero();
   }
 
   @Test

@@ -91,7 +91,8 @@ final class Users implements EventSink {
 
   private void lookUp() {
     gateway.livePost(
-        ID, GatewayNode.NEWEST,
+        ID,
+        GatewayNode.NEWEST,
         post ->
             Optional.ofNullable(post).ifPresent(each -> show("post", each.record(), Records.POST)),
         _ -> {});

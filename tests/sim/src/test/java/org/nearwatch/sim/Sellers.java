@@ -234,7 +234,8 @@ final class Sellers {
     call(
         gateway ->
             gateway.livePost(
-                id.getBytes(UTF_8), GatewayNode.NEWEST,
+                id.getBytes(UTF_8),
+                GatewayNode.NEWEST,
                 found -> {
                   trace.count(found == null ? "get: none" : "get: found");
                   POSTS_COME_AND_GO.require(

@@ -82,7 +82,7 @@ final class ReadCalls {
   }
 
   void post(Exchange exchange, String id, Query query) {
-long minPosition = minPosition(query);
+    long minPosition = minPosition(query);
     byte[] stored = WriteParser.storedId(id);
     shared.node().keeping().requireStore("reading a post");
     Consumer<@Nullable Stored> answer =

@@ -1,0 +1,25 @@
+# A replaced Kafka connector wrote over its successor
+
+**Found by** a tester of [the sink's fence](kafka-fencing.md).
+
+**How it showed.** A connector was deleted while its worker was frozen, and one of another name caught up. The worker woke, and 1,250 sold listings were live for good. Two connectors side by side did the same, with no fault.
+
+**Cause.** A fenced task claims again if Kafka says that it owns its partition. But each connector has its own consumer group, in which nobody had replaced it. We had believed that such rivals cost only time.
+
+**Fix.** A connector that is new to a partition claims a second source, once. That epoch is its *tenure*, and is kept in the metadata of its commits. After each ordinary claim, a task checks that the tenure still holds, and otherwise fails with the cause.
+
+| option | verdict |
+|---|---|
+| The successor notices, and rewinds | Sold listings are live meanwhile, and two live connectors fight |
+| The old one waits while the new one is alive | It writes whenever the new one is down for a minute |
+| Order connectors by when the cluster first saw their names | An old name could never be used again |
+| **Keep the tenure with the offsets** | Kept. Whoever resets a connector's offsets makes it the newest, and it then replays too |
+
+A task that loses its partition while it claims must not end its own connector's tenure. So that claim [yields to any that began later](bug-older-load-claims-last.md).
+After a restore, a task first commits that it has no tenure, and then claims one. Otherwise a crash between the two would look like a successor.
+
+**Tests.** `NearwatchSinkTaskTest.aConnectorThatWasReplacedWritesNothingUntilItsOffsetsAreReset`, and the next.
+
+**Cost.** One more call for each claim. Two connectors of one topic name that should both run need `nearwatch.source`.
+
+**Left.** The log forgets a tenure in a restore or a forced recovery, or after claims of 32,768 other sources. If an old connector still runs then, either may win, and the other fails and says so.
