@@ -1,6 +1,5 @@
 package org.nearwatch.client;
 
-import java.util.Optional;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Optional;
 import java.util.OptionalLong;
