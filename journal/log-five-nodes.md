@@ -87,7 +87,7 @@ Each row is one run with a store, with all nodes and clients on three cores. Nei
 | A market of 20,000 subscriptions and 600 posts a second, on five machines. The leader survived, and the groups that lost both copies happened to be empty | 0.7 s | Streams in 1.9 s, and those groups in 13 s |
 | `TwoMachinesIT`, which takes the leader, a planner, and both copies of groups that are in use | at most 3.7 s | Within 34 s, of which 22 passed before the rebuild began |
 
-The first was healthy 56 s after its ten nodes had started again on empty disks. The test had that step too, and passed, but took 183 s against 119.
+The first was healthy 56 s after its ten nodes had started again on empty disks. The test had that step too, and passed, but took 183 s against 119. It was dropped for that, and is now back as `TwoMachinesReturnIT`.
 
 ```
 LOGS=5 STORES=4 GATEWAYS=3 ROUTERS=3 MATCHERS=5 HEAP=512m AWAY=65 bin/lose-machines DIR wipe 2 "0-2 0-2 0-2 0-2 0-2" 0-2 \

@@ -7,7 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.faults.history.RunHistory;
 
-/** Store nodes die and lose their disks while posts are put, withdrawn and expire. */
+/** Store nodes die and lose their disks, and then all nodes restart, while posts come and go. */
 class StoreFaultsIT {
   private static final String LAYOUT =
       "--stores 2 --matchers 2 --routers 1 --gateways 2 --set store_shards=4"
@@ -40,6 +40,9 @@ class StoreFaultsIT {
       load.awaitTrade();
       second.start();
       JsonNode status = cluster.awaitHealthy();
+      cluster.restartAll();
+      load.awaitTrade();
+      cluster.awaitHealthy();
       load.assertPromisesKept();
 
       assertThat(refilled.path("copies_fetched_total").asInt()).as("fetched").isPositive();

@@ -10,7 +10,7 @@ import org.nearwatch.faults.history.RunHistory;
 /** With five log nodes and a store, two machines are lost with their disks. */
 class TwoMachinesIT {
   /** On one host, only zones give a shard its third copy. */
-  private static final String LAYOUT =
+  static final String LAYOUT =
       "--zones 3 --logs 5 --stores 3 --matchers 3 --routers 2 --gateways 2 --set store_shards=2"
           + " --set checkpoint_millis=2000";
 
@@ -18,21 +18,26 @@ class TwoMachinesIT {
   void everyResultComesBackWithoutThemAndNothingIsLost() throws Exception {
     try (var cluster = Cluster.start("two-machines", LAYOUT);
         var load = new Load(cluster)) {
-      load.trade();
-      load.awaitTrade();
-
-      List<NodeProcess> lost = theWorstTwoMachines(cluster);
-      lost.forEach(NodeProcess::strike);
-      for (NodeProcess node : lost) {
-        node.kill();
-        node.wipe();
-      }
-      load.awaitTrade();
-      long end = load.history.acks.stream().mapToLong(RunHistory.Ack::position).max().orElseThrow();
-      await("the changes of every group", () -> load.changesProgress.getAsLong() >= end);
+      loseTwoMachines(cluster, load);
 
       load.assertPromisesKept();
     }
+  }
+
+  /** Returns their nodes, once the others serve every group. */
+  static List<NodeProcess> loseTwoMachines(Cluster cluster, Load load) throws Exception {
+    load.trade();
+    load.awaitTrade();
+    List<NodeProcess> lost = theWorstTwoMachines(cluster);
+    lost.forEach(NodeProcess::strike);
+    for (NodeProcess node : lost) {
+      node.kill();
+      node.wipe();
+    }
+    load.awaitTrade();
+    long end = load.history.acks.stream().mapToLong(RunHistory.Ack::position).max().orElseThrow();
+    await("the changes of every group", () -> load.changesProgress.getAsLong() >= end);
+    return lost;
   }
 
   /** They have the leader, both copies of a group, and two of every shard's three. */
