@@ -9,9 +9,9 @@ test("conditions are read as people type them", () => {
     "body type": ["mini van", 4],
     new: true,
   });
-  assert.deepEqual(parseConditions('zip = 01067 or “10115”, rooms = 2,5, says = "a, b or c"'), {
+  assert.deepEqual(parseConditions('zip = 01067 or “10115”, rooms = 2,5 Zimmer, says = "a, b or c"'), {
     zip: ["01067", "10115"],
-    rooms: "2,5",
+    rooms: "2,5 Zimmer",
     says: "a, b or c",
   });
 });
@@ -23,10 +23,13 @@ test("a condition that might mean something else is refused", () => {
 });
 
 test("a value that is nearly a number is refused unless it is in quotes", () => {
-  for (const value of ["20-50", "20 – 50", "20..50", "20 to 50", "20+", "€20", "20 €", "19.99-25€"]) {
+  const values = ["20-50", "20 – 50", "20..50", "20 to 50", "20+", "€20", "20 €", "19.99-25€"];
+  values.push("1,200", "1 200", "1'200", "1.200,50", "1.200.000", "19,99", ".5", "5.", "+5", "−5", "1200 EUR", "usd 5");
+  for (const value of values) {
     assert.throws(() => parseConditions(`price = ${value}`), /no plain number/, value);
     assert.deepEqual(parseConditions(conditionTexts({ price: value })[0]), { price: value });
   }
+  assert.deepEqual(parseConditions("engine = 1.9 TDI, version = 1.2.3"), { engine: "1.9 TDI", version: "1.2.3" });
   assert.deepEqual(parseConditions("day = 2030-01-31, model = 3-series"), { day: "2030-01-31", model: "3-series" });
 });
 

@@ -13,8 +13,18 @@ const CONDITION = new RegExp(`^(${QUOTED.source}|[^"<>=!≤≥]+?)\\s*(<=|>=|[�
 /** A postcode such as 01067 is no number. */
 const NUMBER = /^-?(0|[1-9]\d*)(\.\d+)?(e[-+]\d+)?$/;
 
-/** Such as 20-50, 20+ or €20. As text, it would match no number. */
-const ALMOST_NUMBER = /^\p{Sc}|^\d[\d.,]*\s*(\p{Sc}|\+$|([-–—]|\.\.+|to)\s*\p{Sc}?\d[\d.,]*\s*\p{Sc}?$)/iu;
+const CURRENCY = `(${Intl.supportedValuesOf("currency").join("|")})`;
+
+/** Such as 20-50, 20+ or €20; .5, +5 or 5.; 1,200; and 20 EUR. As text, it would match no number. */
+const ALMOST_NUMBER = new RegExp(
+  [
+    /^\p{Sc}|^\d[\d.,]*\s*(\p{Sc}|\+$|([-–—]|\.\.+|to)\s*\p{Sc}?\d[\d.,]*\s*\p{Sc}?$)/u.source,
+    /^(-?\.\d+|[+−]\d[\d.,]*|-?\d+\.)$/.source,
+    /^-?(\d+,\d+|\d{1,3}([,'’\s]\d{3})+([.,]\d+)?|\d{1,3}(\.\d{3})+(\.\d{3}|,\d+))$/.source,
+    String.raw`^(\d[\d.,'’\s]*${CURRENCY}|${CURRENCY}\s*\d[\d.,'’\s]*)$`,
+  ].join("|"),
+  "iu",
+);
 
 /** Text that needs no quotes, unless it reads as a number, a boolean or a list. */
 const PLAIN = /^[\p{L}\p{N}_.-]+( [\p{L}\p{N}_.-]+)*$/u;
