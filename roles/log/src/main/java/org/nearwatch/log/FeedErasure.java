@@ -1,12 +1,18 @@
 package org.nearwatch.log;
 
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Erasure;
 import org.nearwatch.core.cluster.FileAge;
+import org.nearwatch.core.cluster.LastingStates;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.PresenceBoard;
+import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.io.Env;
+import org.nearwatch.core.plan.Plan;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,6 +22,9 @@ final class FeedErasure {
 
   private static final long LOOK_MILLIS = 2000;
 
+  /** The state in which old feed stays for a holder. The others are each a holder's absence. */
+  private static final String HELD = "held";
+
   /** The feed through a position has been old since some time. */
   private record Due(long through, long sinceMillis) {}
 
@@ -24,6 +33,9 @@ final class FeedErasure {
   private final PresenceBoard board;
   private final Trimming trimming;
   private final FileAge running;
+  private final LastingStates waits;
+  private Plan plan = Plan.EMPTY;
+  private long old;
   private @Nullable Due due;
   private boolean counting;
   private boolean sparesOverdue;
@@ -33,6 +45,7 @@ final class FeedErasure {
     this.erasure = erasure;
     this.board = board;
     this.trimming = trimming;
+    waits = new LastingStates(env, erasure, "erasure-");
     running = new FileAge(env.loop(), erasure);
   }
 
@@ -42,17 +55,37 @@ final class FeedErasure {
    */
   long review(Ledger ledger) {
     if (due == null) {
-      env.loop().every(LOOK_MILLIS, this::ageSpares);
+      env.loop().every(LOOK_MILLIS, this::look);
     }
-    long old = ledger.oldThrough();
+    plan = ledger.state().plan();
+    old = ledger.oldThrough();
     if (due == null || ledger.ticks().start() >= due.through()) {
       due = new Due(old, env.loop().nowMillis());
     }
-    // After a long stop all the feed is old, and a holder that starts last must not lose it.
-    long needed =
-        trimming.neededDespite(
-            holder -> board.silentMillis(holder) > erasure.rewriteMillis(), ledger.state().plan());
-    return Math.min(old, needed);
+    return Math.min(old, needed());
+  }
+
+  /** After a long stop all the feed is old, and a holder that starts last must not lose it. */
+  private long needed() {
+    return trimming.neededDespite(
+        holder ->
+            board.current(holder) == null
+                && waits.millis(absence(holder)) > erasure.rewriteMillis(),
+        plan);
+  }
+
+  private static String absence(String node) {
+    return "absent-" + Integer.toHexString(node.hashCode());
+  }
+
+  private void look() {
+    Set<String> states = new HashSet<>(needed() < old ? Set.of(HELD) : Set.of());
+    Stream.of(Role.MATCHER, Role.STORE)
+        .flatMap(role -> plan.withRole(role).stream())
+        .filter(each -> board.current(each.name()) == null)
+        .forEach(each -> states.add(absence(each.name())));
+    waits.review(states);
+    ageSpares();
   }
 
   private void ageSpares() {
@@ -75,10 +108,10 @@ final class FeedErasure {
 
   /** {@code oldest} is the position after which the node has the feed. */
   void report(NodeStatus.Builder status, long oldest) {
+    long dueMillis =
+        due == null || oldest >= due.through() ? 0 : env.loop().nowMillis() - due.sinceMillis();
     boolean late =
-        due != null
-            && oldest < due.through()
-            && env.loop().nowMillis() - due.sinceMillis() > erasure.rewriteMillis();
+        dueMillis > 0 && Math.max(dueMillis, waits.millis(HELD)) > erasure.rewriteMillis();
     status.figure(Signal.ERASURE_LATE, late ? 1 : 0);
     status.figure(Signal.SET_ASIDE_OVERDUE, sparesOverdue ? 1 : 0);
   }

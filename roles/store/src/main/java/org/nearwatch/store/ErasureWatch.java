@@ -1,36 +1,40 @@
 package org.nearwatch.store;
 
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
+import java.util.Set;
+import org.nearwatch.core.cluster.LastingStates;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Signal;
-import org.nearwatch.store.index.SegmentFile;
 
 /** Notices a segment that keeps removed posts for too long, as for want of room to rewrite it. */
 final class ErasureWatch {
+  private static final String OVERDUE = "overdue";
+
   private final Workshop shop;
-  private Map<SegmentFile, Long> unerasedSinceMillis = Map.of();
+  private final LastingStates garbage;
+
+  /** When a copy last had no contents. The removals that it then replays must age again. */
+  private long loadingAtMillis;
 
   ErasureWatch(Workshop shop) {
     this.shop = shop;
+    loadingAtMillis = shop.env.loop().nowMillis();
+    garbage = new LastingStates(shop.env, shop.erasure, "garbage-");
   }
 
   void report(NodeStatus.Builder status, Collection<ShardCopy> copies) {
-    long now = shop.env.loop().nowMillis();
-    Map<SegmentFile, Long> since = new HashMap<>();
+    List<Boolean> overdue = new ArrayList<>();
     for (ShardCopy copy : copies) {
-      var _ =
-          copy.read(
-              contents ->
-                  contents
-                      .unerased()
-                      .forEach(
-                          file -> since.put(file, unerasedSinceMillis.getOrDefault(file, now))));
+      var _ = copy.read(contents -> overdue.add(contents.keepsGoneDocs(shop::isOld)));
     }
-    unerasedSinceMillis = since;
-    boolean late =
-        since.values().stream().anyMatch(at -> now - at > 2 * shop.erasure.rewriteMillis());
+    long now = shop.env.loop().nowMillis();
+    loadingAtMillis = overdue.size() < copies.size() ? now : loadingAtMillis;
+    if (overdue.contains(true) || now - loadingAtMillis > 3 * shop.keepRemovedMillis()) {
+      garbage.review(overdue.contains(true) ? Set.of(OVERDUE) : Set.of());
+    }
+    boolean late = overdue.contains(true) && garbage.millis(OVERDUE) > shop.erasure.rewriteMillis();
     status.figure(Signal.ERASURE_LATE, late ? 1 : 0);
   }
 }

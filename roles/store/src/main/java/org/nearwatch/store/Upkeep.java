@@ -195,16 +195,10 @@ final class Upkeep {
     }
   }
 
-  /** A date that is yet to come is from a wrong clock, so the segment may be of any age. */
-  private boolean isOld(long writtenAtMillis) {
-    long age = loop.wallMillis() - writtenAtMillis;
-    return age < 0 || age > shop.erasure.rewriteMillis();
-  }
-
   private void merge() {
     Rewrite merge =
         contents.dueMerge(
-            shop.sizes.largestSegmentBytes(), this::isOld, scars.stream().map(Scar::file).toList());
+            shop.sizes.largestSegmentBytes(), shop::isOld, scars.stream().map(Scar::file).toList());
     if (merge == null) {
       mergeMayBeDue = false;
       return;

@@ -110,4 +110,10 @@ final class Workshop {
               + " drain it");
     }
   }
+
+  /** A date that is yet to come is from a wrong clock, so the segment may be of any age. */
+  boolean isOld(long writtenAtMillis) {
+    long age = env.loop().wallMillis() - writtenAtMillis;
+    return age < 0 || age > erasure.rewriteMillis();
+  }
 }

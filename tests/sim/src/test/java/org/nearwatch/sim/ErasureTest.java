@@ -156,6 +156,45 @@ class ErasureTest {
     assertErased();
   }
 
+  @Test
+  void logNodesThatRestartOftenKeepNoOldFeedForAnAbsentStoreNode() throws IOException {
+    cluster.machine(cluster.all(Role.STORE).getFirst()).kill();
+    bazaar.write(Bazaar.withdrawal(1));
+
+    restartOftenUntilTimeIsUp(Role.LOG);
+
+    assertThat(rolesWith(SECRET)).containsExactly(Role.STORE);
+  }
+
+  @Test
+  void logNodesThatRestartOftenStillSayThatTheyAreLate() {
+    cluster.all(Role.STORE).stream().skip(1).forEach(node -> cluster.machine(node).kill());
+    bazaar.write(Bazaar.withdrawal(1));
+
+    restartOftenUntilTimeIsUp(Role.LOG);
+
+    assertThat(bazaar.problems())
+        .anyMatch(each -> each.startsWith("log-1, log-2, log-3 cannot erase"));
+  }
+
+  @Test
+  void fullStoreNodesThatRestartOftenStillSayThatTheyAreLate() {
+    bazaar.write(Bazaar.withdrawal(1));
+    cluster.all(Role.STORE).forEach(node -> cluster.machine(node).disk().setCapacityBytes(0));
+
+    restartOftenUntilTimeIsUp(Role.STORE);
+
+    assertThat(bazaar.problems()).anyMatch(each -> each.matches(".*store-.* cannot erase.*"));
+  }
+
+  private void restartOftenUntilTimeIsUp(Role role) {
+    for (int restarts = 0; restarts < 6; restarts++) {
+      cluster.all(role).forEach(node -> cluster.machine(node).kill());
+      cluster.all(role).forEach(cluster::start);
+      bazaar.world.runFor((ERASE_MILLIS - 1000) / 6);
+    }
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"STORE", "MATCHER"})
   void aFullDiskThatKeepsItIsReported(Role role) throws IOException {

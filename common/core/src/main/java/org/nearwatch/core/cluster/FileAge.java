@@ -2,6 +2,7 @@ package org.nearwatch.core.cluster;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.Loop;
@@ -55,6 +56,16 @@ public final class FileAge {
     for (String count : counts(disk, prefix)) {
       disk.delete(count);
     }
+  }
+
+  /** Each {@code NAME} for which {@code PREFIXNAME-} has a count. Blocks. */
+  static List<String> counted(Disk disk, String prefix) throws IOException {
+    Pattern count = Pattern.compile(Pattern.quote(prefix) + "(.+)-" + AGE + "\\d+");
+    return disk.list().stream()
+        .map(count::matcher)
+        .filter(Matcher::matches)
+        .map(each -> each.group(1))
+        .toList();
   }
 
   private static List<String> counts(Disk disk, String prefix) throws IOException {

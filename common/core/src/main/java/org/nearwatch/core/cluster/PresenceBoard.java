@@ -45,12 +45,10 @@ public final class PresenceBoard {
   private final SortedSet<String> logNames = new TreeSet<>();
   private final Encoding brief = new Encoding(false);
   private final Encoding full = new Encoding(true);
-  private final long startedAtMillis;
   private long bytesSent;
 
   public PresenceBoard(Env env) {
     loop = env.loop();
-    startedAtMillis = loop.nowMillis();
     env.network().serve(REPORTS, _ -> new Reporter());
     env.network().serve(NAMES, _ -> this::lookUp);
     env.network().serve(ROSTER, _ -> this::answer);
@@ -67,12 +65,6 @@ public final class PresenceBoard {
     Heard last = heard.get(name);
     boolean up = last != null && loop.nowMillis() - last.atMillis() < Roster.DOWN_AFTER_MILLIS;
     return up ? last(name) : null;
-  }
-
-  /** Since the node's last report, or since this board's start if it remembers none. */
-  public long silentMillis(String name) {
-    Heard last = heard.get(name);
-    return loop.nowMillis() - (last == null ? startedAtMillis : last.atMillis());
   }
 
   /** Of the nodes that are up, other than log nodes, the one that has seen the most of the feed. */

@@ -486,9 +486,10 @@ public final class Contents {
     return files(runs);
   }
 
-  /** The files that keep a doc which is gone. */
-  public List<SegmentFile> unerased() {
-    return files(runs.stream().filter(run -> run.states.gone() > 0).toList());
+  /** Whether a segment that bears such a time of day keeps a doc which is gone. */
+  public boolean keepsGoneDocs(LongPredicate isOld) {
+    return segments(runs).stream()
+        .anyMatch(each -> each.states.gone() > 0 && isOld.test(each.writtenAtMillis));
   }
 
   static List<SegmentFile> files(List<Run> runs) {
