@@ -37,6 +37,7 @@ class ChangesApiTest {
     String id = client.subscribe("bike", 2);
     long old = client.postAt(0.002, "old bike");
     try (Client.Stream stream = client.stream("GET", "/v1/changes?every_ms=0", "")) {
+      assertThat(stream.headers().firstValueAsLong("Nearwatch-After")).hasValue(old);
       assertThat(stream.next("progress").get("position").asLong()).isEqualTo(old);
       long fresh = client.postAt(0.001, "new bike");
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Instant;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -149,6 +150,17 @@ class OptionalFieldsTest {
     assertThat(subscribe(",\"within_m\":5,\"owner\":\"a\"").digest())
         .isEqualTo(subscribe(",\"owner\":\"a\",\"within_m\":5").digest())
         .isNotEqualTo(subscribe(",\"owner\":\"b\",\"within_m\":5").digest());
+  }
+
+  /** The numbers are those of 0.4.0, which gives this keyword fewer spellings. */
+  @Test
+  void aRetryIsKnownWhateverSpellingsItsGatewayGivesIt() {
+    Write write =
+        parse(
+            Op.SUBSCRIBE,
+            "{\"key\":\"s\",\"lat\":1,\"lon\":2,\"keywords\":[\"visualc++\"],\"k\":3}");
+    assertThat(List.of(write.check(), write.digest()))
+        .containsExactly(-8644367327621087232L, 7727103873543731871L);
   }
 
   @Test
