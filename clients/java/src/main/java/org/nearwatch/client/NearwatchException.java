@@ -94,6 +94,11 @@ public final class NearwatchException extends RuntimeException {
     return problem.path("unfinalized").asBoolean() || isNotFound("there is nothing at .*");
   }
 
+  /** The gateway is of 0.4.0, to which the cluster has gone back since a claim. */
+  boolean saysThatFencesAreUnknown() {
+    return problem.path("detail").asText().startsWith("field \"fence\" is unknown");
+  }
+
   private boolean isNotFound(String detail) {
     return status == 404 && problem.path("detail").asText().matches("(?s)" + detail);
   }

@@ -6,25 +6,32 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.sink.SinkRecord;
 
 /**
- * Makes up for two slips of Connect's {@code WorkerSinkTask}, when a partition is revoked while a
- * poll waits to be tried again. It keeps the records whose topic a transformation has renamed. And
- * it keeps the poll's end offsets, which it commits after the next success, even an empty one.
+ * Makes up for three slips of Connect's {@code WorkerSinkTask}, when a partition is revoked while a
+ * poll waits to be tried again. It drops records by the topic that a transformation gave them, so
+ * it keeps some that are revoked, and loses some that are not. And it keeps the poll's end offsets,
+ * which it commits after the next success, even an empty one.
  */
 final class FailedPoll {
   private List<SinkRecord> unwritten = List.of();
   private final Set<SinkRecord> revoked = Collections.newSetFromMap(new IdentityHashMap<>());
   private final Set<TopicPartition> overstated = new HashSet<>();
 
-  /** Those of the records that are still the task's to write. */
+  /** The records that are still the task's to write. */
   List<SinkRecord> begin(Collection<SinkRecord> records) {
+    List<SinkRecord> owed = unwritten.stream().filter(record -> !revoked.contains(record)).toList();
     List<SinkRecord> kept = records.stream().filter(revoked::contains).toList();
     revoked.clear();
     revoked.addAll(kept);
-    unwritten = records.stream().filter(record -> !revoked.contains(record)).toList();
+    Set<SinkRecord> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+    unwritten =
+        Stream.concat(owed.stream(), records.stream())
+            .filter(record -> !revoked.contains(record) && seen.add(record))
+            .toList();
     return unwritten;
   }
 

@@ -29,6 +29,9 @@ record PostMapping(List<String> text, List<String> attributes, List<String> data
   private static final List<String> AS_THEY_ARE =
       List.of("lat", "lon", "keywords", "attributes", "expires_at", "data");
 
+  /** Any double has fewer. A number with more keeps its exponent, or it could fill the heap. */
+  private static final int MOST_ZEROES = 400;
+
   /** Of binary that was read as text. Each bad byte becomes U+FFFD, so such keys collide. */
   private static final Pattern BINARY = Pattern.compile("[\\x00\\x{FFFD}]");
 
@@ -73,7 +76,7 @@ record PostMapping(List<String> text, List<String> attributes, List<String> data
       if (row.path(name).isContainerNode() || row.path(name).isBinary()) {
         throw new DataException(name + " must be a text, got " + row.get(name).getNodeType());
       } else if (row.hasNonNull(name)) {
-        post.put("text", lines.add(row.get(name).asText()).toString());
+        post.put("text", lines.add(textOf(row.get(name))).toString());
       }
     }
     gather(row, attributes, post, "attributes");
@@ -107,7 +110,10 @@ record PostMapping(List<String> text, List<String> attributes, List<String> data
       return object;
     } else if (value instanceof Map<?, ?> map) {
       ObjectNode object = Json.MAPPER.createObjectNode();
-      map.forEach((name, member) -> object.set(String.valueOf(name), tree(member)));
+      map.forEach((name, member) -> object.set(textOf(tree(name)), tree(member)));
+      if (object.size() < map.size()) {
+        throw new DataException("two keys of a map are the same as text");
+      }
       return object;
     } else if (value instanceof List<?> list) {
       ArrayNode array = Json.MAPPER.createArrayNode();
@@ -117,6 +123,20 @@ record PostMapping(List<String> text, List<String> attributes, List<String> data
       return TextNode.valueOf(time.toInstant().toString());
     }
     return Json.MAPPER.valueToTree(value);
+  }
+
+  private static String textOf(JsonNode value) {
+    if (value.isContainerNode()) {
+      return value.toString();
+    } else if (!value.isFloatingPointNumber()) {
+      return value.asText();
+    } else if (!value.isBigDecimal() && !Double.isFinite(value.doubleValue())) {
+      throw new DataException("a number must be finite, got " + value.asText());
+    }
+    var number = new BigDecimal(value.asText());
+    return Math.abs((long) number.scale()) > MOST_ZEROES
+        ? number.toString()
+        : number.toPlainString();
   }
 
   private static JsonNode parsed(String json) {

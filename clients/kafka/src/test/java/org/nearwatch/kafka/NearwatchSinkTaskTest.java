@@ -1,6 +1,7 @@
 package org.nearwatch.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.apache.kafka.common.record.TimestampType.LOG_APPEND_TIME;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -32,6 +33,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nearwatch.client.Json;
 import org.nearwatch.client.NearwatchException;
+import org.nearwatch.testkit.KnownBug;
 
 /** A task against a stand-in gateway, which refuses a post whose text is a status. */
 class NearwatchSinkTaskTest {
@@ -247,6 +249,41 @@ class NearwatchSinkTaskTest {
     assertThat(sent).hasSize(201);
   }
 
+  @Test
+  void aClusterThatGoesBackToTheReleaseBeforeMakesNoDeadLetters() {
+    task.put(records("good"));
+    isFinalized = false;
+    mustBeRepeated(records("good"));
+    task.put(records("good"));
+    assertThat(epochsSent()).containsExactly("1", "1", "");
+    assertThat(worker.badOffsets).isEmpty();
+  }
+
+  @Test
+  void aFailedRecordThatConnectDropsWithAnotherTopicsPartitionIsStillWritten() {
+    mustBeRepeated(records("503"));
+    task.close(Set.of(new TopicPartition("renamed", 0)));
+    hasRoom = true;
+    task.put(List.of(ad("b", "later", 11)));
+    assertThat(sent("text")).containsExactly("503", "503", "later");
+    assertThat(worker.committed).containsOnly(10L);
+  }
+
+  @Test
+  @KnownBug(
+      value = "an id's records in two partitions are written in the order of their arrival",
+      failsWith = "[the last write]")
+  void aReplayOfATopicThatHasGrownBringsNothingBack() {
+    isFinalized = false;
+    var added = new TopicPartition("ads", 1);
+    worker.consumer.assign(Set.of(ADS, added));
+    worker.consumer.seek(added, 0);
+    task.put(List.of(new SinkRecord("ads", 1, null, "a", null, null, 0, 2000L, LOG_APPEND_TIME)));
+    Object older = Map.of("text", "sold");
+    task.put(List.of(new SinkRecord("ads", 0, null, "a", null, older, 10, 1000L, LOG_APPEND_TIME)));
+    assertThat(sent("op")).as("the last write").endsWith("withdraw");
+  }
+
   private void putWithAnotherConnector(String text) {
     var other = new NearwatchSinkTask(Duration.ZERO);
     other.initialize(new StandInWorker(ADS));
@@ -348,6 +385,11 @@ class NearwatchSinkTaskTest {
         new String(exchange.getRequestBody().readAllBytes(), UTF_8).lines().toList()) {
       JsonNode write = Json.MAPPER.readTree(line);
       sent.add(write);
+      if (!isFinalized && write.has("fence")) {
+        lines.append(
+            "{'error':{'status':400,'detail':'field \\'fence\\' is unknown; the fields are'}}\n");
+        continue;
+      }
       boolean isFenced = isFinalized && !write.path("fence").asText().endsWith("@" + epoch);
       int refusal = isFenced ? 409 : hasRoom ? 0 : write.path("text").asInt();
       String error = "{'error':" + problem(refusal, ",'fenced':" + isFenced) + "}\n";

@@ -8,6 +8,7 @@ import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Date;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -88,6 +89,22 @@ class PostMappingTest {
     assertThat(fields.postOf(Map.of("title", 0.1f, "price", 49.99f, "url", List.of(9.99f))))
         .hasToString(
             "{'text':'0.1','attributes':{'price':49.99},'data':{'url':[9.99]}}".replace('\'', '"'));
+  }
+
+  @Test
+  void aMapsKeysAndNumbersInTextAreWrittenAsValuesAre() {
+    Map<Object, Integer> map = new LinkedHashMap<>();
+    map.put(Date.from(Instant.parse("2030-01-01T00:00:00.123Z")), 1);
+    map.put(new byte[] {0, 1}, 2);
+    assertThat(
+            fields.postOf(
+                Map.of(
+                    "title", new BigDecimal("5E+3"), "body", new BigDecimal("1E-7"), "data", map)))
+        .hasToString(
+            "{'data':{'2030-01-01T00:00:00.123Z':1,'AAE=':2},'text':'5000\\n0.0000001'}"
+                .replace('\'', '"'));
+    map.put(new byte[] {0, 1}, 3);
+    assertThatThrownBy(() -> fields.postOf(Map.of("data", map))).hasMessageContaining("two keys");
   }
 
   @Test
