@@ -21,7 +21,9 @@ public final class ClaimSender {
   }
 
   /**
-   * Gives the claim's outcome, and the feed's end. Call it on the node's loop.
+   * Gives the claim's outcome, and a position that the feed had reached by then, which is past all
+   * that was acknowledged before. The end that comes with the outcome may be past later claims.
+   * Call it on the node's loop.
    *
    * @throws Problem if it cannot be sent
    */
@@ -31,9 +33,21 @@ public final class ClaimSender {
     } else if (plan.get().level() < WriteProtocol.FENCE_LEVEL) {
       String detail = "this cluster fences no writer until `nearwatch finalize` ends its upgrade";
       throw new Problem(409, detail).marked("unfinalized");
-    } else if (!writer.append(
-        List.of(claim), outcomes -> done.accept(outcomes.getFirst(), writer.position()))) {
+    } else if (writer.isFull()) {
       throw Problem.busy(GatewayNode.LOG_IS_BEHIND);
     }
+    writer.barrier(
+        end -> {
+          if (end == FeedWriter.NO_ANSWER) {
+            done.accept(new Outcome(Outcome.Status.UNKNOWN, 0, null), 0);
+          } else {
+            writer.appendAdmitted(
+                List.of(claim),
+                null,
+                outcomes ->
+                    done.accept(
+                        outcomes.getFirst(), Math.max(end, outcomes.getFirst().position())));
+          }
+        });
   }
 }
