@@ -58,6 +58,9 @@ final class RaftConsensus implements Consensus {
   /** Time for a node that is up to be dialled and to answer. */
   static final long GONE_AFTER_MILLIS = 3000;
 
+  /** Longer than it takes to find that a leader has slowed. */
+  private static final long WHOLE_MILLIS = 3000;
+
   private interface Step {
     void run() throws IOException;
   }
@@ -73,6 +76,7 @@ final class RaftConsensus implements Consensus {
   private final PeerStore store;
   private final Entrance entrance;
   private final Members members;
+  private final Spell whole = new Spell(ASK_RUNNING_MILLIS);
   private final DiskProbe probe;
   private final Watchdog watchdog = new Watchdog();
   private final Overrun overrun = new Overrun();
@@ -512,11 +516,17 @@ final class RaftConsensus implements Consensus {
     }
     run.watchDisk();
     run.explainPause();
+    // Without all, a late answer may be the fault of a follower, and an election has no vote to
+    // spare.
+    boolean allAtWork =
+        members.allAnswer()
+            && members.recentAnswers(_ -> true).stream().allMatch(each -> each.run() != 0);
+    boolean isWhole = whole.note(allAtWork, loop.nowMillis()) >= WHOLE_MILLIS;
     if (leadingTerm > 0 && run.isStuck()) {
       handOverNow(run, "this node's disk is holding up the log");
     } else if (leadingTerm > 0 && !isFit()) {
       handOverNow(run, "this node's disk is failing or nearly full");
-    } else if (leadingTerm > 0 && replica.hasSlowed()) {
+    } else if (leadingTerm > 0 && isWhole && replica.hasSlowed()) {
       handOverNow(run, "this node answers late at a rate that it used to carry");
     } else if (leadingTerm > 0 && replica.isDraining(self.name())) {
       run.handOverAtLeisure("this node is draining", undrainedAnswers());
