@@ -20,3 +20,7 @@ its rounds of reports, are gone. So is the further minute that placing a lost gr
 
 **Cost.** A lost group that nobody attends to fills the log's disks, and all writes are then refused. That was already so while its holders were down. `problems` says so from the start, and a give-up or a returning disk still
 frees the log (`MissingHoldersTest.logDisksThatALostGroupHasFilledAreFreedOnceItIsBackOrGivenUp`).
+
+**Keeping only that group's feed** was proposed later, and cannot bound the disk. Its subscriptions and its summary are lost with it, so any post may be the nearest for one of them. Posts are nearly all of the feed.
+Thinning them to the first 20 for each word and place would be exact, but places seldom repeat. So a log with a finite disk must refuse posts, or break its promise to a disk that turns up.
+`MissingHoldersTest.aLostGroupThatNobodyAttendsToStopsNoPosts` is expected to fail, and the test above asserts the opposite of the same state. A cluster with a store does not have the problem.

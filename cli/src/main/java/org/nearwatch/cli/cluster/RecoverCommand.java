@@ -4,18 +4,22 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.UserPrincipal;
+import java.util.LongSummaryStatistics;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.Env;
+import org.nearwatch.log.LostKeys;
 import org.nearwatch.raft.ForcedRecovery;
 import org.nearwatch.runtime.NodeRuntime;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** {@code nearwatch recover}. */
@@ -44,14 +48,24 @@ public final class RecoverCommand implements Callable<Integer> {
 
   @Option(
       names = "--without",
-      required = true,
       split = ",",
       paramLabel = "NAME",
       description = "The log nodes that are gone.")
   Set<String> without = new TreeSet<>();
 
+  @Option(
+      names = "--drop-damaged-keys",
+      description =
+          "Instead, forget the retry keys that no log node can read. Retries of those writes are"
+              + " stored again.")
+  boolean dropsKeys;
+
   @Override
   public Integer call() throws IOException {
+    if (without.isEmpty() != dropsKeys) {
+      throw new ParameterException(
+          command.commandLine(), "Give either --without or --drop-damaged-keys.");
+    }
     ClusterSpec cluster = ClusterFile.read(clusterFile).toSpec();
     NodeSpec self =
         cluster.withRole(Role.LOG).stream()
@@ -68,6 +82,10 @@ public final class RecoverCommand implements Callable<Integer> {
     requireOwn(dir.resolve(BackupManifest.FILES));
     // The runtime takes the folder's lock, which a running node holds. It runs no logic here.
     try (NodeRuntime runtime = new NodeRuntime(dir, null, _ -> {})) {
+      if (dropsKeys) {
+        dropKeys(runtime.start(Env::disk));
+        return 0;
+      }
       var extent = ForcedRecovery.order(cluster, self, runtime.start(Env::disk), dir, without);
       command
           .commandLine()
@@ -82,6 +100,19 @@ public final class RecoverCommand implements Callable<Integer> {
               String.join(" and ", without));
     }
     return 0;
+  }
+
+  private void dropKeys(Disk disk) throws IOException {
+    LongSummaryStatistics lost = LostKeys.drop(disk);
+    if (lost.getCount() == 0) {
+      throw new IOException(name + " has no damaged retry keys; nothing was changed");
+    }
+    command
+        .commandLine()
+        .getOut()
+        .printf(
+            "%s has dropped the retry keys of %d positions, from %d to %d. Start it as usual.%n",
+            name, lost.getCount(), lost.getMin(), lost.getMax());
   }
 
   /** The node could not open files that another user has written, and would call them damaged. */

@@ -103,6 +103,14 @@ final class FeedPages {
                   .formatted(oldestPosition, after)));
     }
 
+    @Override
+    public void onHole() {
+      cutShort(
+          Problem.unavailable(
+              "the next part of the feed is damaged on every log node; /v1/cluster names its"
+                  + " positions"));
+    }
+
     private void cutShort(Problem ifEmpty) {
       close();
       if (ticks.isEmpty()) {

@@ -120,15 +120,20 @@ final class FrameSegment {
 
   /** Queues a frame. */
   void append(long start, long through, byte[] payload, int payloadLength) {
-    byte[] frame = new byte[HEADER_BYTES + payloadLength];
-    Bytes.setInt(frame, 4, payloadLength);
-    Bytes.setLong(frame, 8, start);
-    Bytes.setLong(frame, 16, through);
-    System.arraycopy(payload, 0, frame, HEADER_BYTES, payloadLength);
-    Bytes.setInt(frame, 0, Bytes.checksum(frame, 4, frame.length - 4));
+    byte[] frame = frame(start, through, new WireReader(payload, 0, payloadLength));
     unwrittenBytes.addAndGet(frame.length);
     unwritten.add(frame);
     note(start, through, frame.length);
+  }
+
+  static byte[] frame(long start, long through, WireReader payload) {
+    byte[] frame = new byte[HEADER_BYTES + payload.remaining()];
+    Bytes.setInt(frame, 4, payload.remaining());
+    Bytes.setLong(frame, 8, start);
+    Bytes.setLong(frame, 16, through);
+    System.arraycopy(payload.array(), payload.offset(), frame, HEADER_BYTES, payload.remaining());
+    Bytes.setInt(frame, 0, Bytes.checksum(frame, 4, frame.length - 4));
+    return frame;
   }
 
   /** Puts what is queued into the file. After a refusal it can be called again. */

@@ -75,10 +75,14 @@ final class Patchwork {
 
   private void endFile(Listed file, long at) {
     if (at < file.length()) {
+      String remedy =
+          file.name().startsWith(LogCheckpoint.KEYS)
+              ? "; if all are up, see `nearwatch recover --drop-damaged-keys`"
+              : "";
       fail(
           new IOException(
-              "%s is damaged at byte %d, and no other log node has given that part"
-                  .formatted(file.name(), at)));
+              "%s is damaged at byte %d, and no other log node has given that part%s"
+                  .formatted(file.name(), at, remedy)));
     } else {
       env.loop().offload(() -> putInPlace(file), _ -> nextFile(), this::fail);
     }

@@ -1,6 +1,7 @@
 package org.nearwatch.log;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.Terms;
@@ -41,6 +42,9 @@ final class RetryKeys {
   private static final int DIGEST = 22;
   private static final int DISTANCE = 26;
   private static final int ROW_BYTES = 30;
+
+  /** With a digest, and without. */
+  static final List<Integer> STORED_ROW_BYTES = List.of(DISTANCE, DIGEST);
 
   /**
    * Just under 8 MiB, which G1 puts into whole regions of its own. It would copy smaller chunks out

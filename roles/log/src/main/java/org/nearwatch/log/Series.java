@@ -68,10 +68,15 @@ final class Series {
 
   /** Adds a frame, with no use of the disk. One that is to be {@code apart} begins a segment. */
   void add(long start, long end, byte[] payload, int length, boolean apart) {
-    if (apart || segments.isEmpty() || segments.getLast().length() >= segmentBytes) {
+    if (apart || segments.isEmpty() || isClosed(segments.getLast())) {
       segments.add(new FrameSegment(disk, prefix + LogCheckpoint.digits(start)));
     }
     segments.getLast().append(start, end, payload, length);
+  }
+
+  /** A backup begins with the newest segment, so that must not stay one with a hole. */
+  private boolean isClosed(FrameSegment segment) {
+    return segment.length() >= segmentBytes || !segment.holes().isEmpty();
   }
 
   /** The segment of the first frame to end past {@code after}, which must be less than the end. */

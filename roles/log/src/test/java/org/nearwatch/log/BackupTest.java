@@ -49,6 +49,37 @@ class BackupTest {
   }
 
   @Test
+  void aNewTickThatNoLogNodeHasStopsNoLaterBackup() {
+    String newest;
+    do {
+      write(1);
+      newest = newestTicks();
+    } while (LogCheckpoint.startOf(newest) < log.writer().position() - 100);
+    world.runFor(135_000);
+    for (Address node : log.addresses()) {
+      world.node(node).cutPower();
+      world.node(node).disk().flipBit(newest, 50, 3);
+    }
+    log.specs().forEach(log::start);
+    world.runFor(30_000);
+    log.append(posts("later", 1));
+    var later = new FeedBackup(world.node(new Address("later", 1)).boot(), log.addresses());
+
+    for (int round = 0; round < 6; round++) {
+      tryRound(later);
+    }
+
+    assertThat(later.extent()).isNotNull().returns(log.writer().position(), FeedBackup.Extent::end);
+  }
+
+  private String newestTicks() {
+    return world.node(log.addresses().getFirst()).disk().list().reversed().stream()
+        .filter(name -> name.startsWith(LogCheckpoint.TICKS))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  @Test
   void itKeepsWhatTheLogTrimsThroughTheLossOfItsSource() throws IOException {
     long start = backup.extent().start();
     for (int round = 0; round < 40; round++) {

@@ -8,9 +8,12 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Address;
+import org.nearwatch.core.io.DiskFile;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.testkit.KnownBug;
@@ -177,6 +180,34 @@ class SharedDamageTest {
     rotOnAll(LogCheckpoint.KEYS);
 
     assertThat(log.append(posts("b", 1))).allMatch(Outcome::isInFeed);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50, 0, 1000", "5, 0, 1000", "26050, 0, 2000", "50, 100, 2000"})
+  void anOperatorDropsThoseKeysOnOneDiskAndNoOthers(int moreDamageAt, int cutBytes, int lost)
+      throws IOException {
+    rotOnAll(LogCheckpoint.KEYS);
+    String name = LogCheckpoint.KEYS + "0".repeat(16);
+    for (NodeSpec node : log.specs()) {
+      machine(node).disk().flipBit(name, moreDamageAt, 4);
+      try (DiskFile file = machine(node).disk().open(name)) {
+        file.truncate(file.size() - cutBytes);
+      }
+    }
+    assertThat(log.status(leader).troubles()).asString().contains("--drop-damaged-keys");
+    machine(leader).kill();
+
+    assertThat(LostKeys.drop(machine(leader).disk()).getCount()).isEqualTo(lost);
+    log.start(leader);
+    log.awaitReady();
+
+    assertThat(log.append(List.of(post("2 0"), post("6 999"), post("0 0"))))
+        .extracting(Outcome::position)
+        .containsExactly(2001L, 7000L, 8001L);
+    world.await(
+        "all to be mended",
+        30_000,
+        () -> log.specs().stream().allMatch(node -> log.status(node).troubles().isEmpty()));
   }
 
   @Test

@@ -147,6 +147,14 @@ class MissingHoldersTest extends FourMatchers {
       start(node);
     }
     world.runFor(30_000);
+    List<Problem> refusals = new ArrayList<>();
+    gateway.feed(
+        (long) log.figure(log.specs().getFirst(), "feed_oldest_position") - 1,
+        1,
+        _ -> {},
+        refusals::add);
+    world.await("the feed's answer", LIMIT_MILLIS, () -> !refusals.isEmpty());
+    assertThat(refusals.getFirst()).hasMessageContaining("damaged on every log node");
     giveUp();
     assertThat(read(later)).isInstanceOf(ReadOutcome.Found.class);
     world.runFor(30_000);
