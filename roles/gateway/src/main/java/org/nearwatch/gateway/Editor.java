@@ -96,7 +96,7 @@ final class Editor {
     this.shardOf = shardOf;
     this.feedEnd = feedEnd;
     this.plan = plan;
-    silent = new SilentShards(store);
+    silent = new SilentShards(store, shardOf);
     this.mayBeAbandoned = mayBeAbandoned;
   }
 
@@ -278,7 +278,7 @@ final class Editor {
 
             @Override
             public void onUnavailable(int shard) {
-              silent.add(shard, ids.getFirst());
+              silent.add(shard);
               indexes
                   .intStream()
                   .filter(index -> !isPost(index))

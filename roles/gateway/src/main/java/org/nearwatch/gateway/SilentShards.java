@@ -1,7 +1,11 @@
 package org.nearwatch.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import org.nearwatch.storage.Lookup;
 import org.nearwatch.storage.StoreClient;
 import org.nearwatch.storage.Stored;
@@ -9,9 +13,11 @@ import org.nearwatch.storage.Stored;
 /** The shards that have left a lookup unanswered, and for which no post need wait again. */
 final class SilentShards {
   private final Editor.Store store;
+  private final ToIntFunction<byte[]> shardOf;
   private final BitSet silent = new BitSet();
 
-  SilentShards(Editor.Store store) {
+  SilentShards(Editor.Store store, ToIntFunction<byte[]> shardOf) {
+    this.shardOf = shardOf;
     this.store = store;
   }
 
@@ -19,12 +25,21 @@ final class SilentShards {
     return silent.get(shard);
   }
 
-  /** It is asked for one of its ids until it answers. */
-  void add(int shard, byte[] id) {
+  /** It is asked again until it answers. */
+  void add(int shard) {
     if (!has(shard)) {
       silent.set(shard);
-      ask(shard, new Lookup(List.of(id), 0, /* needsFirst= */ false));
+      ask(shard, new Lookup(List.of(unusedId(shard)), 0, /* needsFirst= */ false));
     }
+  }
+
+  /** No post's id has a bare quote, so this one meets no damaged record. */
+  private byte[] unusedId(int shard) {
+    return Stream.iterate(0, number -> number + 1)
+        .map(number -> ("\"" + number).getBytes(UTF_8))
+        .filter(id -> shardOf.applyAsInt(id) == shard)
+        .findFirst()
+        .orElseThrow();
   }
 
   private void ask(int shard, Lookup probe) {

@@ -178,7 +178,7 @@ class EditorTest {
     assertThat(gateway.run(post("a"), post("b"), withdraw("a")))
         .containsExactly("{'id':'a','position':5}", "{'id':'b','position':6}", "503");
 
-    unreachableId = "";
+    // The id stays unanswered, as one with a damaged record does.
     world.runFor(100);
     gateway.run(post("e"));
 
