@@ -39,4 +39,7 @@ post before the start takes it to be there, by the luck of compaction. In no rou
 | Send a new event first, which excepts the subscription | Clients of the releases ignore events that they do not know, and are misled in the same way. It would have to be asked for |
 | Leave the post out, or end the subscription unasked | Neither can be undone when the disk reads again |
 
-With a store, a matcher gets the post from there. If no store node can read it either, [backups go on](bug-unreadable-record-stops-shard.md).
+With a store, a matcher gets the post from there.
+
+**Backups no longer wait.** One takes a snapshot that lacks only bodies which a holder lists as being nowhere (`DamageTest.aBackupTakesAllButABodyThatNoNodeHas`). It hides nothing: the command exits with 1, as it does
+[with a store](bug-unreadable-record-stops-shard.md), and the restored checkpoint still names those bodies.

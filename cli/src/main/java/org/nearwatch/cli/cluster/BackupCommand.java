@@ -99,9 +99,9 @@ public final class BackupCommand implements Callable<Integer> {
             .toList();
     if (!damaged.isEmpty()) {
       throw new IOException(
-          ("this backup can be restored, but lacks records of the shards %s that no node can read:"
+          ("this backup can be restored, but lacks records of the %s %s that no node can read:"
                   + " keep your earlier backups, and see `nearwatch status`")
-              .formatted(damaged));
+              .formatted(copied.parts().name(), damaged));
     }
     return 0;
   }

@@ -1,10 +1,15 @@
 package org.nearwatch.cli.cluster;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.Roster;
+import org.nearwatch.core.cluster.RosterClient;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Plan;
@@ -36,9 +41,11 @@ interface BackupParts {
   final class Groups implements BackupParts {
     private final Env env;
     private final List<Address> logs;
+    private final RosterClient rosters;
     private int tries;
 
-    Groups(Env env, List<Address> logs) {
+    Groups(Env env, List<Address> logs, RosterClient rosters) {
+      this.rosters = rosters;
       this.env = env;
       this.logs = logs;
     }
@@ -67,6 +74,11 @@ interface BackupParts {
         Address source,
         long leastPosition,
         Consumer<@Nullable Snapshot> done) {
+      Set<Long> nowhere =
+          rosters.roster().sightings().values().stream()
+              .filter(Roster.Sighting::up)
+              .flatMap(each -> each.status().missingBodies().stream())
+              .collect(toSet());
       GroupBackup.take(
           env,
           logs,
@@ -74,11 +86,12 @@ interface BackupParts {
           source,
           part,
           leastPosition,
+          nowhere::contains,
           taken ->
               done.accept(
                   taken == null
                       ? null
-                      : new Snapshot(taken.position(), taken.files(), /* isDamaged= */ false)));
+                      : new Snapshot(taken.position(), taken.files(), taken.lacksBodies())));
     }
 
     @Override

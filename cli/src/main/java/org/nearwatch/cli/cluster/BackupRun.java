@@ -56,7 +56,7 @@ final class BackupRun {
     this.env = env;
     List<Address> logs = cluster.logAddresses();
     rosters = new RosterClient(env, cluster);
-    groups = new BackupParts.Groups(env, logs);
+    groups = new BackupParts.Groups(env, logs, rosters);
     shards = new BackupParts.Shards(env);
     patience = new BackupPatience(patienceMillis, env.loop().nowMillis());
     this.result = result;

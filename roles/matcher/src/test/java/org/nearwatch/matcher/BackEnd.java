@@ -156,6 +156,10 @@ final class BackEnd {
     return new Address(name, 7000);
   }
 
+  List<Address> logAddresses() {
+    return log.addresses();
+  }
+
   SimNode node(String name) {
     return world.node(address(name));
   }

@@ -11,12 +11,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.cluster.Setting;
+import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Rescue;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.delivery.ReadOutcome;
 import org.nearwatch.delivery.SharedPost;
+import org.nearwatch.matcher.transfer.GroupBackup;
 import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimDisk;
 
@@ -197,6 +199,34 @@ class DamageTest {
     rotBody("m1", post);
     rotBody("m2", post);
     cluster.awaitProgress();
+  }
+
+  @Test
+  void aBackupTakesAllButABodyThatNoNodeHas() throws IOException {
+    restartAtRest();
+    SubscriptionKey victim = rot("m1", 0);
+    rot("m2", 0);
+    int group = cluster.plan().locate(victim).id();
+    Env env = cluster.node("backup").boot();
+    List<GroupBackup> tries = new ArrayList<>();
+    while (tries.size() < 2) {
+      List<Long> nowhere = cluster.status("m1").missingBodies();
+      int serial = tries.size() + 1;
+      GroupBackup.take(
+          env,
+          cluster.logAddresses(),
+          serial,
+          BackEnd.address("m1"),
+          group,
+          0,
+          nowhere::contains,
+          tries::add);
+      cluster.await("the try", () -> tries.size() == serial);
+      cluster.await("the list", () -> !cluster.status("m1").missingBodies().isEmpty());
+    }
+
+    assertThat(tries.getFirst()).as("while another node may have it").isNull();
+    assertThat(tries.getLast()).isNotNull().matches(GroupBackup::lacksBodies);
   }
 
   private long oldestPostInAResult() {

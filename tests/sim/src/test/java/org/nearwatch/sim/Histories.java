@@ -172,7 +172,9 @@ final class Histories {
         groups.put(
             group.id(),
             awaitAnswer(
-                done -> GroupBackup.take(env, logs, ++serial, source, group.id(), 0, done)));
+                done ->
+                    GroupBackup.take(
+                        env, logs, ++serial, source, group.id(), 0, _ -> false, done)));
       }
     }
     return whole;

@@ -3,11 +3,13 @@ package org.nearwatch.matcher.transfer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Disk;
@@ -21,14 +23,16 @@ import org.nearwatch.replica.Download;
  * of any groups, put into one folder, make a matcher's disk.
  *
  * @param position the checkpoint's
+ * @param lacksBodies it names some that no node has
  */
-public record GroupBackup(long position, List<String> files) {
+public record GroupBackup(long position, List<String> files, boolean lacksBodies) {
   /**
    * Tries once to take a snapshot, at or past {@code leastPosition}, from a matcher.
    *
    * @param serial differs for each try on this disk, and keeps the names of their files apart
-   * @param done gets null if the matcher gave none, or one that lacks a body. The caller deletes
-   *     all files that it was not told of. If this disk fails, the loop stops.
+   * @param isNowhere whether a body is known to be on no node
+   * @param done gets null if the matcher gave none, or one that lacks any other body. The caller
+   *     deletes all files that it was not told of. If this disk fails, the loop stops.
    */
   public static void take(
       Env env,
@@ -37,6 +41,7 @@ public record GroupBackup(long position, List<String> files) {
       Address source,
       int group,
       long leastPosition,
+      LongPredicate isNowhere,
       Consumer<@Nullable GroupBackup> done) {
     Corner corner = new Corner(env.disk(), serial);
     Env own = env.with(corner);
@@ -47,8 +52,12 @@ public record GroupBackup(long position, List<String> files) {
           }
           corner.closeFiles();
           done.accept(
-              outcome instanceof SnapshotImport.Fetched fetched && fetched.lacking().size() == 0
-                  ? new GroupBackup(fetched.checkpoint().position(), corner.realNames())
+              outcome instanceof SnapshotImport.Fetched fetched
+                      && Arrays.stream(fetched.lacking().toArray()).allMatch(isNowhere)
+                  ? new GroupBackup(
+                      fetched.checkpoint().position(),
+                      corner.realNames(),
+                      fetched.lacking().size() > 0)
                   : null);
         };
     SnapshotImport.Request request = new SnapshotImport.Request(group, leastPosition, 0, logs);
