@@ -18,7 +18,7 @@ In a new era, or on a cluster that cannot tell, the load reads those ids. It wit
 
 Those posts count toward no limit. A month's sales are over a fifth, and a load has judged each of them before.
 
-**Tests.** `LoadPlanTest`, from `aLoadWithdrawsWhatARestoreHasBroughtBack` to `aLedgerThatHasDroppedItsOldestWithdrawalsSaysSoAfterARestore`.
+**Tests.** `LoadPlanTest`, from `aLoadWithdrawsWhatARestoreHasBroughtBack` to `aLedgerThatHasDroppedItsOldestWithdrawalsSaysSoAfterARestore`. `NightsTest` also restores any night's backup, between failed and refused loads.
 
 **Cost.** One call a load, and the ledger's entry is written twice. The first load after a restore reads every sold id. The ledger holds 10 million withdrawals, and says so after a restore if it has dropped any.
 

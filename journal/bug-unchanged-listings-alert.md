@@ -21,13 +21,13 @@ A column such as `exported_at` does change, so only the user can say that it is 
 
 **Tests.** `UnchangedListingsTest`, `NightsTest` and `ListingsIT`.
 
-**Cost.** A load takes about six and a half times as long. These are seconds for 200,000 made-up rows of uneven length, into `nearwatch up` on an idle machine of 32 cores, alternately. They include the [plan](import-plans-first.md). All runs printed the same, right tallies.
+**Cost.** A load at first took about six and a half times as long. These are seconds for 200,000 made-up rows of uneven length, into `nearwatch up` on an idle machine of 32 cores, alternately. They include the [plan](import-plans-first.md). All runs printed the same, right tallies.
 
 | | 0.4.0 | now |
 |---|---|---|
 | The first load | 10.9, 8.1, 8.1 | 48.6, 47.5, 47.0 |
 | A night with 5% each new, changed and sold | 7.6, 7.3, 6.9 | 48.1, 47.1, 47.6 |
 
-I had guessed at half of that. There is one `GET` for each row, 64 at a time, and the loader and the cluster together use four times the processor time. A call that reads many posts at once should give most of it back.
+I had guessed at half of that. There is one `GET` for each row, 64 at a time, and the loader and the cluster together use four times the processor time. Most of the time was [a needless wait](load-reads-as-of-its-claim.md), which is gone.
 
 **A tester of the fix** added times in `data`, JSON inside a cell, and an attribute's text that gains `.0` or another form of accent. `72.50` for `72.5` in a column that is no price [needed more](bug-last-zero-alerts.md).

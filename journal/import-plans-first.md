@@ -44,6 +44,10 @@ Its exports prove that they are whole, since for others the property is false. I
 
 261 variants of four files of listings, saved as people and spreadsheets save them, were run as dry loads. None was misread. An array below a comment was refused for the wrong cause, which is mended.
 
+Later, 120 more were run, of a table and of JSON lines with ids, prices, tags and expiries, against a previous export. None was misread.
+
+We also undid some 50 fixes of the imports and clients, one at a time, and ran their tests. Two had no test that failed: `99¢` in a table's column with no type, and the rule for an export in no fixed order. Each has one now.
+
 ## Damage that leaves a sound file
 
 Three kinds cannot be found, since each gives the very bytes of another file that somebody could mean. `1,2,Sizes` above `38,40,42` is a table of two rows. `13.4,52.5` is a place in the Arabian Sea.

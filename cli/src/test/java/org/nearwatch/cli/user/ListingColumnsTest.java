@@ -40,6 +40,7 @@ class ListingColumnsTest {
           64GB               |                 | {'value':'64GB'}
           `#REF!`            |                 | an error of the program
           TOP10              |                 | {'value':'TOP10'}
+          99 ¢               |                 | {'value':'99 ¢'}
           79.90 USD          |                 | name it as value:number, or as value:text
           [red, blue]        |                 | --column keywords=value, or keep it whole as value:text
           """)

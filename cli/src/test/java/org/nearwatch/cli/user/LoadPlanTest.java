@@ -312,6 +312,9 @@ class LoadPlanTest {
     String mixed =
         IntStream.range(0, 85).mapToObj(n -> ROW.formatted(n * 37 % 100)).collect(joining());
     assertThat(refusalOf(HEADER + mixed, previous)).contains("ended early");
+    // By chance the last two are still neighbours, which in a fixed order would show the end.
+    String lucky = mixed.replaceAll("n9[89],.*\n", "") + rows(ROW, 98, 100);
+    assertThat(refusalOf(HEADER + lucky, previous)).contains("far more than are new");
     assertThat(load(HEADER + mixed + rows(ROW, 100, 110), previous)).isZero();
 
     String first = table(0, 85) + "(85 rows)\n";

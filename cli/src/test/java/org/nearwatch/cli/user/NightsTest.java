@@ -2,6 +2,7 @@ package org.nearwatch.cli.user;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -36,12 +37,27 @@ class NightsTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void theLivePostsEqualTheLastGoodExport(long seed, @TempDir Path folder) throws Exception {
+    passNights(seed, folder, /* hasRestores= */ false);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aLedgerAlsoMendsRestoresOfAnyNightsBackup(long seed, @TempDir Path folder) throws Exception {
+    passNights(2 * seed, folder, /* hasRestores= */ true);
+  }
+
+  private void passNights(long seed, Path folder, boolean hasRestores) throws Exception {
+    List<Map<String, ObjectNode>> backups = new ArrayList<>();
     var random = new SplittableRandom(seed);
     var site = new StandInSite(folder);
     Path ledger = Files.createDirectory(folder.resolve("ledger"));
     boolean isTable = random.nextBoolean();
     list(40, random);
     for (int night = 0; night <= NIGHTS; night++) {
+      backups.add(Map.copyOf(site.posts));
+      if (hasRestores && random.nextInt(4) == 0) {
+        site.restore(backups.get(random.nextInt(backups.size())));
+      }
       trade(random);
       boolean mayFail = night > 0 && night < NIGHTS;
       boolean isDamaged = mayFail && random.nextInt(3) == 0;

@@ -158,6 +158,13 @@ final class StandInSite implements Destination {
     return Optional.ofNullable(posts.get(id)).map(post -> new Live(positionOf(post), post));
   }
 
+  void restore(Map<String, ObjectNode> backup) {
+    posts.clear();
+    posts.putAll(backup);
+    removed.clear();
+    era++;
+  }
+
   private long positionOf(ObjectNode post) {
     return requireNonNull(positions.get(post));
   }
