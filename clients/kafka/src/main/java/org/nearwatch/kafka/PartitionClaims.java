@@ -104,9 +104,11 @@ final class PartitionClaims {
       return claim;
     }
     long newest = epochOf(source + TENURE);
-    if (newest == ownership.tenure(partition).orElseThrow()) {
+    long own = ownership.tenure(partition).orElseThrow();
+    if (newest == own) {
       return claim;
-    } else if (newest <= epochOf("kafka:none")) {
+    } else if (newest < own || newest <= epochOf("kafka:none")) {
+      // Nobody has come later: the source was renamed, or the log has forgotten it.
       ownership.setTenure(partition, OptionalLong.empty());
       return claim;
     }

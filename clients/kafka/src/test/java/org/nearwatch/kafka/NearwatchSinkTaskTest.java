@@ -237,6 +237,20 @@ class NearwatchSinkTaskTest {
   }
 
   @Test
+  void aConnectorMayChangeItsSourceAndChangeItBack() {
+    for (String source : List.of("", "north", "")) {
+      settings.put("nearwatch.source", source);
+      task.stop();
+      task.start(settings);
+      if (!sent.isEmpty()) {
+        mustBeRepeated(List.of());
+      }
+      task.put(records("good"));
+    }
+    assertThat(sent).hasSize(3);
+  }
+
+  @Test
   void aPollOfMorePartitionsThanAreClaimedAtOnceIsSentAtItsSecondTry() {
     List<SinkRecord> wide = new ArrayList<>();
     for (int i = 0; i < 201; i++) {
