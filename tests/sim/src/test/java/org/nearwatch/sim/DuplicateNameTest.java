@@ -47,6 +47,22 @@ class DuplicateNameTest {
   }
 
   @Test
+  void aNewcomerThatStallsWhileItAsksStillWaitsForTheAnswers() {
+    Claimant first = established("a");
+    LOGS.forEach(log -> world.node(log).setPaused(true));
+    Claimant second = new Claimant("b");
+    world.runFor(100);
+    second.machine.setPaused(true);
+    LOGS.forEach(log -> world.node(log).setPaused(false));
+    world.runFor(2500);
+    second.machine.setPaused(false);
+    world.runFor(SETTLE_MILLIS);
+
+    assertThat(second.started).isFalse();
+    assertKeeps(first, second);
+  }
+
+  @Test
   void aRestartWaitsNeitherForItsOwnLastReportNorForAFrozenLogNode() {
     established("a").machine.kill();
     world.node(LOGS.getFirst()).setPaused(true);

@@ -17,6 +17,11 @@ final class NameInquiry implements LinkHandler {
   private static final long PATIENCE_MILLIS = 2000;
 
   /**
+   * The wait is counted in steps, so a stall of this process, as at a cold start, takes only one.
+   */
+  private static final long STEP_MILLIS = 100;
+
+  /**
    * @param sightings their ages count from {@code askedAtMillis} or later
    * @param byMajority whether most of those who were asked have answered
    */
@@ -27,7 +32,9 @@ final class NameInquiry implements LinkHandler {
   private final List<Link> links = new ArrayList<>();
   private final List<Roster.Sighting> sightings = new ArrayList<>();
   private final long askedAtMillis;
-  private final Loop.Timer deadline;
+  private final Loop loop;
+  private Loop.Timer step;
+  private long waitedMillis;
   private int answers;
   private int failures;
 
@@ -35,7 +42,17 @@ final class NameInquiry implements LinkHandler {
     this.self = self;
     this.done = done;
     askedAtMillis = env.loop().nowMillis();
-    deadline = env.loop().schedule(PATIENCE_MILLIS, this::finish);
+    loop = env.loop();
+    step = loop.schedule(STEP_MILLIS, this::waitOn);
+  }
+
+  private void waitOn() {
+    waitedMillis += STEP_MILLIS;
+    if (waitedMillis < PATIENCE_MILLIS) {
+      step = loop.schedule(STEP_MILLIS, this::waitOn);
+    } else {
+      finish();
+    }
   }
 
   static void start(Env env, List<Address> logs, NodeSpec self, Consumer<Findings> done) {
@@ -83,7 +100,7 @@ final class NameInquiry implements LinkHandler {
   }
 
   private void finish() {
-    deadline.cancel();
+    step.cancel();
     links.forEach(Link::close);
     done.accept(new Findings(sightings, isMajority(answers), askedAtMillis));
   }
