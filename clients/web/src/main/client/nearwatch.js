@@ -9,6 +9,9 @@ import { ResultStream } from "./result-stream.js";
 import { DEFAULT_STREAMS } from "./stream-slots.js";
 import { WriteBatcher } from "./write-batcher.js";
 
+/** An id as far as the first part that a proxy drops if it decodes and tidies paths. */
+const UNTIDY_PATH = /^.*?((^|\/)\.{0,2}\/|\/\.{1,2}$)/s;
+
 export { NearwatchError };
 
 /**
@@ -174,8 +177,10 @@ export class Nearwatch {
       const post = await this.#lookUp("/v1/posts/", id);
       return parseResult(`{"matches":[${post}]}`).matches[0];
     } catch (cause) {
-      if (cause instanceof NearwatchError && cause.unknownId) return undefined;
-      throw cause;
+      if (!(cause instanceof NearwatchError && cause.unknownId)) throw cause;
+      const [untidy = ""] = id.match(UNTIDY_PATH) ?? [];
+      if (cause.message.includes(`"${untidy}`)) return undefined;
+      throw new NearwatchError(502, "a proxy has changed the slashes in the id; have it pass paths on as they are");
     }
   }
 

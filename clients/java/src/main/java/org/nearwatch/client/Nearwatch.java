@@ -23,6 +23,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,9 @@ import org.jspecify.annotations.Nullable;
  * Only refused writes can lose their place. The futures fail with a {@link NearwatchException}.
  */
 public final class Nearwatch implements AutoCloseable {
+  /** An id as far as the first part that a proxy drops if it decodes and tidies paths. */
+  private static final Pattern UNTIDY_PATH = Pattern.compile("(?s).*?((^|/)\\.{0,2}/|/\\.{1,2}$)");
+
   private final Gateways gateways;
   private final WriteBatcher writes;
   private final Duration silence;
@@ -122,10 +127,15 @@ public final class Nearwatch implements AutoCloseable {
     try {
       return Optional.of(Json.answer(lookUp("/v1/posts/", id, query), Match.class));
     } catch (NearwatchException e) {
-      if (e.isUnknownId()) {
-        return Optional.empty();
+      if (!e.isUnknownId()) {
+        throw e;
       }
-      throw e;
+      Matcher untidy = UNTIDY_PATH.matcher(id);
+      if (untidy.lookingAt() && !String.valueOf(e.getMessage()).contains('"' + untidy.group())) {
+        throw new NearwatchException(
+            502, "a proxy has changed the slashes in the id; have it pass paths on as they are");
+      }
+      return Optional.empty();
     }
   }
 

@@ -160,7 +160,7 @@ class BothClientsTest {
   }
 
   private static String requestOf(HttpExchange exchange) throws IOException {
-    String request = exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath();
+    String request = exchange.getRequestMethod() + " " + exchange.getRequestURI().getRawPath();
     String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
     if (!request.equals("POST /v1/batch")) {
       return (request + " " + body)

@@ -88,7 +88,7 @@ final class ReadCalls {
     Consumer<@Nullable Stored> answer =
         post -> {
           if (post == null) {
-            exchange.fail(new Problem(404, "no post with id " + Problem.quote(id) + " is live"));
+            exchange.fail(new Problem(404, "no post with id \"" + id + "\" is live"));
           } else {
             byte[] json = RecordJson.post(post.position(), post.record());
             exchange.answerIfRoom(Exchange.JSON, json.length, () -> json);
