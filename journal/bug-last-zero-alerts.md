@@ -18,3 +18,5 @@ That covers both directions, decimal commas and any number of places. A column i
 **Tests.** `UnchangedListingsTest.anAreaThatDropsItsLastZeroIsNoEdit` and `aProgramRespellsAWholeColumnAndAnEditOneCell`.
 
 **Cost.** The plan parses each row's `data`. In a column of versions under another name, a correction of its only `1.10` to `1.1` waits for the listing's next edit.
+
+**A tester of the fix** lost the edit of `2.10` to `2.1` in a live feed, whose first row looked like a whole column. A feed now shows no style (`LoadPlanTest.aLiveFeedsFirstRowIsNoWholeColumn`). A file of only the edited rows still passes for the whole column.

@@ -3,15 +3,15 @@ package org.nearwatch.cli.user;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.math.BigDecimal;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
  * Tells the areas 72.50 and 72.5, which are the same, from the versions 1.10 and 1.1. A program
  * respells a whole column, while an edit leaves the other cells as they were. See
- * journal/bug-last-zero-alerts.md. Any thread may call.
+ * journal/bug-last-zero-alerts.md.
  */
 final class DecimalColumns {
   private static final Pattern NUMBER =
@@ -58,7 +58,7 @@ final class DecimalColumns {
     }
   }
 
-  private final Map<String, Style> styles = new ConcurrentHashMap<>();
+  private final Map<String, Style> styles = new HashMap<>();
 
   /** Takes note of a row of today's export. */
   void see(ObjectNode row) {

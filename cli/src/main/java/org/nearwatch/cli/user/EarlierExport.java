@@ -40,7 +40,7 @@ final class EarlierExport {
     var ids =
         new LoadLedger.Visitor() {
           @Override
-          public void id(String id) {
+          public void id(String id, long position) {
             earlier.add(0, id);
           }
         };

@@ -1,6 +1,5 @@
 package org.nearwatch.cli.user;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.Queue;
@@ -27,13 +26,8 @@ final class LivePosts {
     return !(destination instanceof Destination.DryRun);
   }
 
-  /** The fields of the live post. It waits while too many are being read. */
-  CompletableFuture<Optional<ObjectNode>> lookUp(String id) throws InterruptedException {
-    return read(id).thenApply(post -> post.map(Destination.Live::fields));
-  }
-
-  private CompletableFuture<Optional<Destination.Live>> read(String id)
-      throws InterruptedException {
+  /** It waits while too many are being read. */
+  CompletableFuture<Optional<Destination.Live>> lookUp(String id) throws InterruptedException {
     room.acquire();
     return CompletableFuture.supplyAsync(
         () -> {
@@ -65,7 +59,7 @@ final class LivePosts {
     /** A post that was stored after {@code storedBy} does not count. */
     void add(String id, long storedBy) throws InterruptedException {
       asked.add(
-          read(id)
+          lookUp(id)
               .thenAccept(
                   post ->
                       post.filter(live -> live.position() <= storedBy)

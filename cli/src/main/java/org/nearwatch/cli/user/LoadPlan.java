@@ -36,6 +36,9 @@ final class LoadPlan implements Rows.Sink {
   /** The ids that only earlier exports have, each once. */
   final List<Gone> gone = new ArrayList<>();
 
+  /** Whether the cluster may have lost writes of the ledger's loads. */
+  boolean mayFollowALoss;
+
   private final Rows.Checked file;
   private final Rows reader;
   private final Export today;
@@ -222,7 +225,8 @@ final class LoadPlan implements Rows.Sink {
   }
 
   private boolean isCutFromLivePost(Rows.Row row) throws InterruptedException {
-    ObjectNode post = live.lookUp(String.valueOf(row.id())).join().orElse(null);
+    ObjectNode post =
+        live.lookUp(String.valueOf(row.id())).join().map(Destination.Live::fields).orElse(null);
     return post != null && new Difference(row.fields(), post, today.decimals).mayBeACut();
   }
 
@@ -289,8 +293,13 @@ final class LoadPlan implements Rows.Sink {
   private void addReturned(LoadLedger from, long now) throws IOException, InterruptedException {
     LivePosts.Search returned = live.new Search();
     LongPredicate isPast = era -> era != now || now == LoadLedger.NO_ERA;
-    var withdrawals =
+    var visitor =
         new LoadLedger.Visitor() {
+          @Override
+          public void id(String id, long position) {
+            today.wasAt(id, position);
+          }
+
           @Override
           public void withdrawal(String id, long position, long era) throws InterruptedException {
             if (isPast.test(era) && today.numberOf(id) == Export.ABSENT) {
@@ -299,7 +308,8 @@ final class LoadPlan implements Rows.Sink {
           }
         };
     for (Path entry : from.entries()) {
-      LoadLedger.Summary summary = LoadLedger.read(entry, withdrawals);
+      LoadLedger.Summary summary = LoadLedger.read(entry, visitor);
+      mayFollowALoss |= isPast.test(summary.era());
       if (summary.hasDropped() && isPast.test(summary.era())) {
         reader
             .columns()

@@ -335,13 +335,7 @@ class LoadPlanTest {
         rows(OBJECT, 0, 2)
             + rows(OBJECT, 0, 1).replace("car", "van")
             + "{'id':'n1','expires_at':'2020-01-01T00:00Z'}\n";
-    var said = new PrintWriter(site.err);
-    var reader =
-        new Rows(
-            new ColumnMapping(WriteKind.PUT, List.of(), new Notation(), said), new SyntaxMarks());
-    var job = new ReplacingImport(site, reader, folder, new LoadOptions(), "feed", said, said);
-    reader.read(new ByteArrayInputStream(Files.readAllBytes(site.save(feed))), true, folder, job);
-    job.finish();
+    feed(feed);
     assertThat(site.posts.values())
         .extracting(post -> post.path("text").asText())
         .containsExactly("van");
@@ -441,6 +435,52 @@ class LoadPlanTest {
   void aTableThatHasLostItsLastFewRowsWithdrawsNone() throws Exception {
     var _ = load(table(0, 95), loadFirst(table(0, 100)));
     assertThat(site.posts).as("the listings that are for sale").hasSize(100);
+  }
+
+  @Test
+  void aRestoreLetsNoLedgerWithdrawWhatHasMovedToAnotherExport() throws Exception {
+    String north = loadInTurn(table(0, 2));
+    String south = "--ledger=" + Files.createDirectory(folder.resolve("south"));
+    var backup = Map.copyOf(site.posts);
+    assertThat(load(table(1, 2), north)).isZero();
+    assertThat(load(table(0, 1), south)).isZero();
+    site.restore(backup);
+    assertThat(load(table(0, 1), south)).isZero();
+    assertThat(load(table(1, 2), north)).isZero();
+    assertThat(site.posts).containsOnlyKeys("n0", "n1");
+    assertThat(site.alerts).isEmpty();
+  }
+
+  @Test
+  @KnownBug(
+      value = "an equal put leaves no trace, so the post seems only to have come back",
+      failsWith = "the confirmed listings")
+  void aRestoreLetsNoLedgerWithdrawWhatAnotherWriterHasConfirmed() throws Exception {
+    String north = loadInTurn(table(0, 2));
+    var backup = Map.copyOf(site.posts);
+    assertThat(load(table(1, 2), north)).isZero();
+    site.restore(backup);
+    assertThat(load(table(0, 1))).isZero();
+    assertThat(load(table(1, 2), north)).isZero();
+    assertThat(site.posts).as("the confirmed listings").containsOnlyKeys("n0", "n1");
+  }
+
+  @Test
+  void aLiveFeedsFirstRowIsNoWholeColumn() throws Exception {
+    String row = "{'id':'a','lat':1,'lon':2,'text':'desk','room':'%s'}\n";
+    assertThat(load(row.formatted("2.10"))).isZero();
+    feed(row.formatted("2.1"));
+    assertThat(site.posts.toString()).contains("\"2.1\"");
+  }
+
+  private void feed(String lines) throws Exception {
+    var said = new PrintWriter(site.err);
+    var reader =
+        new Rows(
+            new ColumnMapping(WriteKind.PUT, List.of(), new Notation(), said), new SyntaxMarks());
+    var job = new ReplacingImport(site, reader, folder, new LoadOptions(), "feed", said, said);
+    reader.read(new ByteArrayInputStream(Files.readAllBytes(site.save(lines))), true, folder, job);
+    job.finish();
   }
 
   /** Gives the option that names their ledger. */

@@ -111,12 +111,12 @@ final class StandInSite implements Destination {
           byte[] post = recordOf(fields);
           ObjectNode live = posts.get(id);
           if (live != null && RecordJson.haveSameFields(post, recordOf(live))) {
-            return new Receipt(id, 1, true, 0, false, lifeEnd);
+            return new Receipt(id, positionOf(live), true, 0, false, lifeEnd);
           }
           posts.put(id, fields);
           positions.put(fields, ++position);
           alerts.add(id);
-          return new Receipt(id, 1, false, live == null ? 0 : 1, false);
+          return new Receipt(id, position, false, live == null ? 0 : 1, false);
         });
   }
 
