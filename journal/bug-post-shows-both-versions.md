@@ -24,3 +24,12 @@ Both clients give every post an id, so this puts the store on the path of nearly
 **Tests.** `ExpiredPostsTest.aPostThatReusesALiveIdNeverShowsBesideTheOldOne` failed before. `EditorTest` has the race with a put, the retry and the silent shard.
 
 **Cost.** Format level 2. A trip to the store for each request with such posts, and a wait of 3 s for the first ones after a shard has fallen silent.
+At 60,000 posts a second in batches, that is about 2 ms for a write, and a sixth more CPU time in the log. Single posts were not timed.
+The commit and its parent took turns on a virtual machine with 32 cores of an AMD EPYC. Every run passed its checks, and nothing was refused.
+
+`bin/nearwatch bench --seed 77113 --stores 3 --subscriptions 300000 --post-rate 60000 --surge 0 --settle 20 --measure 20`
+
+| | Ack p50, ms | p99 | Freshness p50 | p99 | CPU seconds | Of those, the log |
+|---|---|---|---|---|---|---|
+| Before | 27, 24, 24 | 60, 42, 40 | 38, 34, 34 | 109, 58, 57 | 146.7, 127.4, 124.8 | 23.2, 18.1, 17.7 |
+| After | 26, 27, 26 | 44, 47, 47 | 38, 37, 36 | 60, 66, 63 | 131.5, 131.4, 124.8 | 21.0, 21.2, 20.2 |
