@@ -9,9 +9,10 @@
 | The log removes the old post | A remove needs that post's place and words, which only the store has |
 | A matcher or a gateway hides the older one | The result is then short, or not exact by the feed |
 | The gateway sends an ordinary edit if a lookup finds a live post | An edit's retry key is on its note, and a `POST`'s on the post, so a retry could get another position. And a `PUT` between the lookup and the post still leaves two |
-| **Every `POST` with its sender's id is looked up, and sent as an edit with no note** | Chosen, and the only one built |
+| **Every `POST` with its sender's id is looked up, and sent as an edit whose key is on its post** | Chosen, and the only one built |
 
 **Fix.** That edit is a *repost*. The log stores the post under its own retry key, and the removes right behind it. So the feed has the order that it had with the sweep, and answers and causes are as they were.
+My first version let the next write follow those removes directly. A checker of real histories then took an unrelated post for the replacement, as any reader of `/v1/feed` might. So they end in a note, as a sweep does.
 
 Both clients give every post an id, so this puts the store on the path of nearly all posts. Two things keep them from depending on it:
 

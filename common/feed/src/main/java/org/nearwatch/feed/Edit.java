@@ -13,8 +13,8 @@ import org.nearwatch.core.wire.WireWriter;
  * A write that rests on what the store said. The log takes it only if that is still true, and then
  * puts its removes, its post and a note into one tick.
  *
- * <p>A <em>repost</em> is the same for a {@code POST}, whose id may be live. It has no note: its
- * post comes first, holds the retry key, and is answered for like any other.
+ * <p>A <em>repost</em> is the same for a {@code POST}, whose id may be live. Its post comes first,
+ * holds the retry key, and is answered for like any other.
  *
  * <pre>
  *   kind  leads:1  readAt  whether it has an id  [idKey:8 idCheck:8]  kept  count  remove ...  post

@@ -150,8 +150,8 @@ class EditorTest {
             "{'id':'a','position':3}",
             "{'id':'a','position':5}",
             "{'id':'a','position':5,'duplicate':true}",
-            "{'id':'b','position':7}");
-    assertThat(live).containsOnlyKeys(5L, 7L);
+            "{'id':'b','position':8}");
+    assertThat(live).containsOnlyKeys(5L, 8L);
   }
 
   @Test

@@ -365,8 +365,7 @@ final class FeedState {
           verdicts.bool(recent.changed(found)).varint(positionOfPost(recent.old(found)));
         }
       }
-      trailingRemoves.forEach(this::storeRemove);
-      trailingRemoves.clear();
+      storeTrailingRemoves();
     }
   }
 
@@ -569,6 +568,16 @@ final class FeedState {
       trailingRemoves.add(Removal.of(position, post, Removal.Reason.EXPIRED));
     }
     return true;
+  }
+
+  /** A post that stands right behind the remove of a replaced one must be its replacement. */
+  private void storeTrailingRemoves() {
+    trailingRemoves.forEach(this::storeRemove);
+    if (!trailingRemoves.isEmpty()
+        && Removal.reason(trailingRemoves.getLast(), 0) == Removal.Reason.REPLACED) {
+      append(position, 0, 0, 0, 0, Records.note(), 0, 1);
+    }
+    trailingRemoves.clear();
   }
 
   private void storeRemove(byte[] remove) {
