@@ -54,14 +54,7 @@ class LastingDamageTest {
     damageTheOnlyCopy();
     int readable = readablePosts();
     SimNode machine = rig.world.node(new Address("backup", 1));
-    ShardBackup backup = new ShardBackup(machine.boot());
-    rig.world.runFor(100);
-    List<ShardBackup.Taken> taken = new ArrayList<>();
-    while (taken.size() < Rig.SHARDS) {
-      int shard = taken.size();
-      backup.take(rig.plan(), shard, rig.machine("s0").address(), 0, taken::add);
-      rig.await("the try to end", () -> taken.size() > shard);
-    }
+    List<ShardBackup.Taken> taken = backUpTo(machine);
     assertThat(taken).doesNotContainNull();
     assertThat(taken)
         .extracting(ShardBackup.Taken::isScarred)
@@ -105,6 +98,61 @@ class LastingDamageTest {
     rig.world.runFor(30_000);
 
     assertThat(rig.swept.size()).as("posts that were replaced").isEqualTo(rig.truth.live.size());
+  }
+
+  @Test
+  @KnownBug(
+      value = "a segment with a scar is not mended of its other damage",
+      failsWith = "[posts in the backup]")
+  void aBackupHasEveryPostThatSomeNodeCanRead() {
+    damageTheOnlyCopy();
+    rig.join("s1", "b");
+    rig.await("its copies", () -> rig.figure("s1", "shards_live") == Rig.SHARDS);
+    rig.damage("s0", 0, 0.25);
+    rig.restartOn("s0", rig.machine("s0").disk());
+    rig.world.runFor(30_000);
+    int readable = readablePosts();
+    SimNode machine = rig.world.node(new Address("backup", 1));
+    assertThat(backUpTo(machine)).doesNotContainNull();
+
+    rig.machine("s1").kill();
+    rig.restartOn("s0", machine.disk().copy());
+    rig.world.runFor(10_000);
+
+    assertThat(rig.figure("s0", "shards_live")).isEqualTo(Rig.SHARDS);
+    assertThat(readablePosts()).as("posts in the backup").isEqualTo(readable);
+  }
+
+  @Test
+  @KnownBug(
+      value = "a holder with a stale copy never takes a scarred one",
+      failsWith = "[live shards of the stale holder]")
+  void aHolderWhoseFeedIsTrimmedGetsTheRest() {
+    damageTheOnlyCopy();
+    SimDisk stale = rig.machine("s0").disk().copy();
+    rig.join("s1", "b");
+    rig.awaitWhole();
+    rig.churn(3);
+    rig.trimPast(rig.end);
+
+    rig.restartOn("s0", stale);
+    rig.world.runFor(60_000);
+
+    assertThat(rig.figure("s0", "shards_live"))
+        .as("live shards of the stale holder")
+        .isEqualTo(Rig.SHARDS);
+  }
+
+  private List<ShardBackup.Taken> backUpTo(SimNode machine) {
+    ShardBackup backup = new ShardBackup(machine.boot());
+    rig.world.runFor(100);
+    List<ShardBackup.Taken> taken = new ArrayList<>();
+    while (taken.size() < Rig.SHARDS) {
+      int shard = taken.size();
+      backup.take(rig.plan(), shard, rig.machine("s0").address(), 0, taken::add);
+      rig.await("the try to end", () -> taken.size() > shard);
+    }
+    return taken;
   }
 
   /** Gives its disk as it was. */
