@@ -7,7 +7,8 @@
 **Cause.** Some newcomer was short at every round's position. Waiting for all would have meant no `progress`, so rounds passed over the newest.
 
 **Fix.** A page [asks the store](a-store-with-a-past.md) for the results that were short at its position, and the exception is deleted. The fill then dates those matches after that position, so the next round would send
-them all again. It therefore asks once more, which of them have been there all along. It does so only once an upgrade is finalized: before that, a reader's position may be a `progress` of 0.4.0, which did pass over them.
+them all again. It therefore asks once more, which of them have been there all along. It does so only for a position past the finalizing of an upgrade: an earlier one may be a `progress` of 0.4.0, which did pass over them.
+At first I went by the level at the time of asking, and a tester of upgrades lost 7 of 12 matches by resuming just after the finalizing (`aProgressOfTheLastReleaseThatPassedANewcomerLosesNothingAfterTheUpgrade`).
 
 **Tests.** `progressPassesNoNewcomerHoweverManyCome` in the changes' `RemovalsTest`, which was a known bug, and `OverlappingWaitsTest`. The checkers of the simulation and of the fault tests no longer excuse newcomers.
 

@@ -174,6 +174,7 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     losses = plan.losses();
     retiredAt.values().removeIf(position -> position <= planPosition);
     delivery.leapt(plan.losses().leaptTo());
+    changes.levelIs(plan.level(), plan.position());
     routes.follow(plan);
     unloader.follow(plan);
     store.onPlan(plan);

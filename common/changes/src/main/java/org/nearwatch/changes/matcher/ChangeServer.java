@@ -60,11 +60,15 @@ public final class ChangeServer {
   private final Bodies bodies;
   private final Archive archive;
   private final Hindsight hindsight;
-  private final FormatLevel level;
+
   private final Histories histories;
   private final RecordCache cache;
   private final List<Gateway> gateways = new ArrayList<>();
   private final WireWriter out = new WireWriter();
+
+  /** From here on every progress is of this release, which passes over no short result. */
+  private long upgradedAt = Long.MAX_VALUE;
+
   private long linkedAtMillis;
   private boolean awake;
   private int fetches;
@@ -99,12 +103,17 @@ public final class ChangeServer {
     this.bodies = bodies;
     this.archive = archive;
     hindsight = delivery.hindsight();
-    level = env.level();
+
     histories = new Histories(loop, historyBytes, spareBytes);
     delivery.observe(histories);
     cache = new RecordCache(historyBytes);
     loop.every(ChangeProtocol.MARKS_MILLIS, this::patrol);
     env.network().serve(ChangeProtocol.SERVICE, Gateway::new);
+  }
+
+  /** Notes the plan's format level, and the position of its last change. */
+  public void levelIs(int level, long position) {
+    upgradedAt = level == FormatLevel.FIRST ? Long.MAX_VALUE : Math.min(upgradedAt, position);
   }
 
   /** Notes the step of the plan that ends a group, before the group is removed. */
@@ -175,7 +184,8 @@ public final class ChangeServer {
   private void answer(Gateway gateway, Asked asked) {
     Link link = gateway.link;
     queueNanos += loop.nowNanos() - asked.atNanos();
-    PageSearch.Found found = histories.search(asked.question(), matchesAPage, recalling());
+    PageSearch.Found found =
+        histories.search(asked.question(), matchesAPage, recalling(asked.question()));
     if (found == null) {
       refuse(link, asked);
     } else if (found.hidden().isEmpty()) {
@@ -190,12 +200,12 @@ public final class ChangeServer {
     }
   }
 
-  private PageSearch.Recalling recalling() {
+  private PageSearch.Recalling recalling(PageQuestion question) {
     if (!hindsight.isPrompt() || hindsight.hasBacklog()) {
       return PageSearch.Recalling.NONE;
     }
     // A progress of 0.4.0 may have passed over a short result, which its reader then lacks.
-    return level.current() == FormatLevel.FIRST
+    return question.after() < upgradedAt
         ? PageSearch.Recalling.SHORT
         : PageSearch.Recalling.SHORT_AND_TOLD;
   }

@@ -28,6 +28,7 @@ import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.Fill;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Tick;
+import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.delivery.Bodies;
 import org.nearwatch.delivery.Hindsight;
 import org.nearwatch.delivery.client.DeliveryClient;
@@ -102,6 +103,7 @@ final class MarketRig implements ChangeSink {
     private final RecordBatch batch = new RecordBatch();
 
     private final DeliveryServer server;
+    private final ChangeServer changes;
     private final Set<Long> kept = new HashSet<>();
     private int applied;
 
@@ -113,10 +115,11 @@ final class MarketRig implements ChangeSink {
                 Arrays.stream(posts).takeWhile(kept::contains).mapToObj(records::get).toList();
             env.loop().execute(() -> done.accept(run));
           };
-      env.level().reach(env.level().newest());
+
       Hindsight store = (question, done) -> recall(question, done, STORE_PATIENCE_MILLIS);
       server = new DeliveryServer(env, this, store, DeliveryServer.MAX_REQUESTS);
-      new ChangeServer(env, server, this, files, historyBytes, () -> 0);
+      changes = new ChangeServer(env, server, this, files, historyBytes, () -> 0);
+      finalizeAt(0);
       forget();
     }
 
@@ -143,6 +146,11 @@ final class MarketRig implements ChangeSink {
       } else {
         done.accept(null);
       }
+    }
+
+    void finalizeAt(long position) {
+      changes.levelIs(FormatLevel.FIRST, 0);
+      changes.levelIs(env.level().newest(), position);
     }
 
     /** Starts its history afresh, as a copy that has just been loaded does. */
@@ -223,7 +231,7 @@ final class MarketRig implements ChangeSink {
     open(known);
   }
 
-  private void open(long after) {
+  void open(long after) {
     shown = 0;
     client.open(after, false, Part.WHOLE, 300, this);
   }

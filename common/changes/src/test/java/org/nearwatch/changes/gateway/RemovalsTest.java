@@ -215,6 +215,24 @@ class RemovalsTest {
     }
   }
 
+  @Test
+  void aProgressOfTheLastReleaseThatPassedANewcomerLosesNothingAfterTheUpgrade() {
+    Listing post = ladder(1).getFirst();
+    rig.refills = _ -> false;
+    rig.stream.close();
+    MarketSearch search = subscribe("bike", 1, true);
+    rig.world.runFor(500);
+    long passing = rig.market.committed();
+    rig.refills = _ -> true;
+    rig.world.runFor(500);
+    rig.copies.forEach(copy -> copy.finalizeAt(rig.market.committed()));
+
+    rig.open(passing);
+    rig.awaitProgress();
+
+    assertThat(rig.causesOf(search, post)).containsExactly(Cause.MOVED_UP);
+  }
+
   static LongStream seeds() {
     return LongStream.rangeClosed(1, Long.getLong("changes.seeds", 40));
   }
