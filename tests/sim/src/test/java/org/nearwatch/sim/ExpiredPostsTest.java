@@ -77,6 +77,18 @@ class ExpiredPostsTest {
         () -> cluster.all(Role.STORE).forEach(node -> cluster.machine(node).kill()));
   }
 
+  @Test
+  @KnownBug(
+      value = "a POST is stored as it came, so the changes give it the cause new",
+      failsWith = "[the mark of a replacement]")
+  void aPostThatReusesALiveIdCountsAsAnEdit() {
+    bazaar.write(expiring(1, PostFacts.NEVER));
+
+    long again = bazaar.write(expiring(1, PostFacts.NEVER));
+
+    assertThat(PostFacts.of(bazaar.feed.record(again), 0).replaces()).as("the mark of a replacement").isTrue();
+  }
+
   private void assertReusedIdShowsOnce(Runnable fault) {
     byte[] two =
         Records.subscribe(

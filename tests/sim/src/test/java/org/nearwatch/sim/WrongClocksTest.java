@@ -1,5 +1,6 @@
 package org.nearwatch.sim;
 
+import org.nearwatch.testkit.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -78,6 +79,25 @@ class WrongClocksTest {
     jumpAllBut(right, 1);
 
     assertLeavesALifetimeAfter(1, sentAt);
+  }
+
+  @Test
+  @KnownBug(
+      value = "a lifetime counts from a fast clock that cannot be outvoted, and is never shortened",
+      failsWith = "[the live versions]")
+  void anEqualPutMendsALifetimeThatFastClocksGave() {
+    byte[] id = {'1'};
+    Write put = Write.draft(id, Bazaar.lamp(1).record(), null, id);
+    jumpAllBut(cluster.all(Role.MATCHER).subList(0, 2), 1);
+    bazaar.world.runFor(LIFETIME_MILLIS);
+    bazaar.write(put);
+    cluster.all().forEach(node -> cluster.machine(node).setWallClockRight());
+    bazaar.world.runFor(LIFETIME_MILLIS);
+
+    bazaar.write(put);
+    bazaar.world.runFor(LIFETIME_MILLIS + 3000);
+
+    assertThat(bazaar.feed.liveAt("1", bazaar.feed.end())).as("the live versions").isEmpty();
   }
 
   private void jumpAllBut(List<NodeSpec> right, long hours) {
