@@ -86,7 +86,9 @@ class ExpiredPostsTest {
 
     long again = bazaar.write(expiring(1, PostFacts.NEVER));
 
-    assertThat(PostFacts.of(bazaar.feed.record(again), 0).replaces()).as("the mark of a replacement").isTrue();
+    assertThat(PostFacts.of(bazaar.feed.record(again), 0).replaces())
+        .as("the mark of a replacement")
+        .isTrue();
   }
 
   private void assertReusedIdShowsOnce(Runnable fault) {

@@ -1,6 +1,5 @@
 package org.nearwatch.sim;
 
-import org.nearwatch.testkit.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.Problem;
+import org.nearwatch.testkit.KnownBug;
 
 /** No one host's clock removes a post or keeps it, and a wrong one is named. */
 class WrongClocksTest {
