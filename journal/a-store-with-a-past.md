@@ -23,8 +23,11 @@ Letting the gateway ask would spare some questions, but costs a new message, and
 The first version recalled only short results, and `progress` was still 3.5 to 4.0 s late in `OverlappingWaitsTest`. A result that had just been filled was waiting for its body when the tick passed, and so came from beyond the cut.
 Those are now noted at the tick too, from the engine. The lag is then 0.7 to 1.0 s, in simulated time, with the store 100 or 200 ms away.
 
-**What it costs.** One more question to every shard for each 16 ticks that a watched result waits, and two for each result that is short at a round of changes. A matcher has at most four calls of 32 open.
+It also left out costly questions, as a batch of fills does. A flow of newcomers with such questions then stopped the `progress` of the changes, which had passed over them before.
+They are now asked again alone, and awaited for a second (`soItDoesIfTheirQuestionsAreCostly`).
+
+**What it costs.** One more question to every shard for each 16 ticks that a watched result waits, and two for each result that is short at a round of changes. A matcher has at most four calls of 32 open, and four of one.
 A result that is whole again waits for its open recall, for at most 1.3 s. Store nodes take up to a fifteenth more of their heap, and segments keep the postings of the last two minutes' removed posts. None of that was timed.
 
-**What is left.** If the store is too slow to answer within 1.3 s, or over 4,096 of a matcher's results wait (for the changes), `progress` waits until that is over, and the gateway is not healthy.
+**What is left.** If the store is too slow to answer within about a second, or over 4,096 of a matcher's results wait (for the changes), `progress` waits until that is over, and the gateway is not healthy.
 Positions never go back, so the only other course would be to hold every other change for as long.

@@ -1,5 +1,6 @@
 package org.nearwatch.storage;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.nearwatch.core.wire.WireReader;
@@ -10,13 +11,22 @@ import org.nearwatch.core.wire.WireWriter;
  *
  * @param live the nearest of each shard as of the question's position
  * @param removed the matches that left within its span, at least those nearer than the last live
- * @param isWhole false if some of those are forgotten, or were too many
  */
-public record PastAnswer(List<StoredMatch> live, List<Removed> removed, boolean isWhole) {
+public record PastAnswer(List<StoredMatch> live, List<Removed> removed, Memory memory) {
+  /** How much of the span it covers, the least first. */
+  public enum Memory {
+    /** Not even its end, so the lists mean nothing. */
+    NONE,
+    /** Some of the removed are forgotten, or were too many. */
+    END,
+    WHOLE
+  }
+
   /** Of one shard, for one question. */
   public static final int MOST_REMOVED = 128;
 
-  static final PastAnswer EMPTY = new PastAnswer(List.of(), List.of(), /* isWhole= */ true);
+  static final PastAnswer EMPTY = new PastAnswer(List.of(), List.of(), Memory.WHOLE);
+  public static final PastAnswer FORGOTTEN = new PastAnswer(List.of(), List.of(), Memory.NONE);
 
   /** A match, and the position of its remove. */
   public record Removed(StoredMatch match, long at) {}
@@ -25,7 +35,7 @@ public record PastAnswer(List<StoredMatch> live, List<Removed> removed, boolean 
     return new PastAnswer(
         Stream.concat(live.stream(), other.live.stream()).toList(),
         Stream.concat(removed.stream(), other.removed.stream()).toList(),
-        isWhole && other.isWhole);
+        Collections.min(List.of(memory, other.memory)));
   }
 
   public void write(WireWriter out) {
@@ -36,13 +46,13 @@ public record PastAnswer(List<StoredMatch> live, List<Removed> removed, boolean 
               each.match.write(out);
               out.varint(each.at);
             })
-        .bool(isWhole);
+        .u8(memory.ordinal());
   }
 
   static PastAnswer read(int shard, WireReader in) {
     return new PastAnswer(
         in.list(_ -> StoredMatch.read(shard, in)),
         in.list(_ -> new Removed(StoredMatch.read(shard, in), in.varlong())),
-        in.bool());
+        in.oneOf(Memory.values()));
   }
 }

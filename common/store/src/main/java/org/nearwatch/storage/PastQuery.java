@@ -6,7 +6,7 @@ import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
 /** One ask of a shard about its past. A node that speaks version 1 has none. */
-record PastQuery(int shard, List<PastQuestion> questions)
+record PastQuery(int shard, List<PastQuestion> questions, StoreProtocol.Pace pace)
     implements StoreQuery<List<Optional<PastAnswer>>> {
   @Override
   public WireWriter toAsk(int version) {
@@ -14,7 +14,8 @@ record PastQuery(int shard, List<PastQuestion> questions)
         ? StoreProtocol.askForNothing()
         : new WireWriter()
             .u8(StoreProtocol.Call.PAST.ordinal())
-            .list(questions, PastQuestion::write);
+            .list(questions, PastQuestion::write)
+            .u8(pace.ordinal());
   }
 
   @Override
@@ -25,7 +26,11 @@ record PastQuery(int shard, List<PastQuestion> questions)
   @Override
   public List<Optional<PastAnswer>> readAnswer(WireReader in, int version) {
     return questions.stream()
-        .map(_ -> Optional.ofNullable(version > 1 && in.bool() ? PastAnswer.read(shard, in) : null))
+        .map(_ -> version == 1 ? Optional.of(PastAnswer.FORGOTTEN) : readOne(in))
         .toList();
+  }
+
+  private Optional<PastAnswer> readOne(WireReader in) {
+    return in.bool() ? Optional.of(PastAnswer.read(shard, in)) : Optional.empty();
   }
 }

@@ -119,10 +119,11 @@ public final class StoreClient {
   }
 
   /**
-   * The answers of all shards to at most {@link StoreProtocol#MAX_ITEMS} questions. One gets none
-   * if it is costly, or if a shard does not remember that far back.
+   * The answers of all shards to at most {@link StoreProtocol#MAX_ITEMS} questions. A costly one
+   * gets none, unless the pace allows it.
    */
-  public void past(List<PastQuestion> questions, Reply<List<Optional<PastAnswer>>> reply) {
+  public void past(
+      List<PastQuestion> questions, Pace pace, Reply<List<Optional<PastAnswer>>> reply) {
     List<Optional<PastAnswer>> all =
         new ArrayList<>(Collections.nCopies(questions.size(), Optional.of(PastAnswer.EMPTY)));
     long least = questions.stream().mapToLong(PastQuestion::to).max().orElse(0);
@@ -130,7 +131,7 @@ public final class StoreClient {
     for (int shard = 0; shard < asker.shards(); shard++) {
       parts.ask(
           shard,
-          new PastQuery(shard, questions),
+          new PastQuery(shard, questions, pace),
           answers -> {
             for (int i = 0; i < all.size(); i++) {
               Optional<PastAnswer> part = answers.get(i);

@@ -66,8 +66,8 @@ public final class StoreProtocol {
     /** Since version 2: a {@link BodyOrder}, which describes its answer. */
     SOME_BODIES,
     /**
-     * Since version 2: a list of {@link PastQuestion}; for each, whether it was answered, and if so
-     * a {@link PastAnswer}. They go at the pace {@code PROMPT}.
+     * Since version 2: a list of {@link PastQuestion}, and a {@link Pace}; for each, whether it was
+     * answered, and if so a {@link PastAnswer}.
      */
     PAST
   }

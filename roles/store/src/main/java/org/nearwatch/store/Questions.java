@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.wire.WireWriter;
-import org.nearwatch.storage.PastAnswer;
 import org.nearwatch.storage.PastQuestion;
 import org.nearwatch.storage.Question;
 import org.nearwatch.storage.StoreProtocol.Pace;
@@ -31,16 +30,21 @@ final class Questions {
   private @Nullable Inquiry inquiry;
   private long beganAt = Long.MAX_VALUE;
 
-  Questions(List<Question> questions, Pace pace) {
-    questions.forEach(each -> left.add(view -> new Inquiry(each, view)));
+  private Questions(Pace pace, boolean areOfThePast) {
     this.pace = pace;
-    areOfThePast = false;
+    this.areOfThePast = areOfThePast;
   }
 
-  Questions(List<PastQuestion> questions) {
-    questions.forEach(each -> left.add(view -> new Inquiry(each, view)));
-    pace = Pace.PROMPT;
-    areOfThePast = true;
+  static Questions ofThePresent(List<Question> asked, Pace pace) {
+    Questions questions = new Questions(pace, /* areOfThePast= */ false);
+    asked.forEach(each -> questions.left.add(view -> new Inquiry(each, view)));
+    return questions;
+  }
+
+  static Questions ofThePast(List<PastQuestion> asked, Pace pace) {
+    Questions questions = new Questions(pace, /* areOfThePast= */ true);
+    asked.forEach(each -> questions.left.add(view -> new Inquiry(each, view)));
+    return questions;
   }
 
   boolean areAnswered() {
@@ -73,21 +77,15 @@ final class Questions {
         return;
       }
       List<StoredMatch> matches = done ? inquiry.matches() : List.of();
-      if (areOfThePast) {
-        writePast(done ? inquiry.past() : null);
-      } else {
-        answers.bool(done).list(matches, StoredMatch::write);
+      answers.bool(done);
+      if (!areOfThePast) {
+        answers.list(matches, StoredMatch::write);
+      } else if (done) {
+        inquiry.past().write(answers);
       }
       matches.forEach(unswept::add);
       left.removeFirst();
       inquiry = null;
-    }
-  }
-
-  private void writePast(@Nullable PastAnswer past) {
-    answers.bool(past != null);
-    if (past != null) {
-      past.write(answers);
     }
   }
 

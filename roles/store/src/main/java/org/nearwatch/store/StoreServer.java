@@ -330,7 +330,7 @@ final class StoreServer implements LinkHandler {
     return switch (in.oneOf(Call.values())) {
       case LOOK_UP -> lookUp(Lookup.read(in));
       case NEAREST -> nearest(in.list(Question::read), in.oneOf(Pace.values()));
-      case PAST -> past(in.list(PastQuestion::read));
+      case PAST -> past(in.list(PastQuestion::read), in.oneOf(Pace.values()));
       case BODIES -> allBodies(in.longs());
       case SOME_BODIES -> someBodies(BodyOrder.read(in));
       case LIST -> list(in);
@@ -345,12 +345,12 @@ final class StoreServer implements LinkHandler {
 
   private static Task nearest(List<Question> questions, Pace pace) {
     requireFew(questions.size());
-    return new Nearest(new Questions(questions, pace));
+    return new Nearest(Questions.ofThePresent(questions, pace));
   }
 
-  private static Task past(List<PastQuestion> questions) {
+  private static Task past(List<PastQuestion> questions, Pace pace) {
     requireFew(questions.size());
-    return new Nearest(new Questions(questions));
+    return new Nearest(Questions.ofThePast(questions, pace));
   }
 
   private static Task pins(Extent extent, Pins.Cursor after) {

@@ -25,6 +25,7 @@ import org.nearwatch.core.record.Renewal;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.storage.PastAnswer;
+import org.nearwatch.storage.PastAnswer.Memory;
 import org.nearwatch.storage.PastQuestion;
 import org.nearwatch.storage.Pins;
 import org.nearwatch.storage.Question;
@@ -129,7 +130,7 @@ class ContentsTest {
       for (int i = 0; i < questions.size(); i++) {
         PastAnswer past = past(questions.get(i), from, to);
         assertThat(past.live()).isEqualTo(then.get(i));
-        assertThat(past.isWhole()).isTrue();
+        assertThat(past.memory()).isEqualTo(Memory.WHOLE);
         assertThat(past.removed()).allMatch(each -> each.at() > from && each.at() <= to);
         for (StoredMatch match : before.get(i)) {
           if (!past.live().contains(match)
@@ -141,7 +142,7 @@ class ContentsTest {
         }
       }
       contents.age();
-      assertThat(past(questions.getFirst(), from, to)).isNull();
+      assertThat(past(questions.getFirst(), from, to).memory()).isEqualTo(Memory.NONE);
     }
     assertThat(removed).isGreaterThan(50);
   }
@@ -153,9 +154,9 @@ class ContentsTest {
     long to = position;
     churn(30);
 
-    assertThat(past(truth.question(), 1, 500)).isNull();
-    assertThat(past(truth.question(), 1, to).isWhole()).isFalse();
-    assertThat(past(truth.question(), to - 30, to).isWhole()).isTrue();
+    assertThat(past(truth.question(), 1, 500).memory()).isEqualTo(Memory.NONE);
+    assertThat(past(truth.question(), 1, to).memory()).isEqualTo(Memory.END);
+    assertThat(past(truth.question(), to - 30, to).memory()).isEqualTo(Memory.WHOLE);
   }
 
   private PastAnswer past(Truth.Asked question, long from, long to) throws IOException {

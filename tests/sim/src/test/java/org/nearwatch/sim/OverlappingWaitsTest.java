@@ -45,6 +45,17 @@ class OverlappingWaitsTest {
     assertThat(lag).isLessThanOrEqualTo(Recovery.FRESH_MILLIS);
   }
 
+  @Test
+  void soItDoesIfTheirQuestionsAreCostly() {
+    Notifier notifier = follow();
+    CostlyFillsTest.hideARedLamp(bazaar);
+    bazaar.delay(Role.STORE, Role.MATCHER, 100);
+
+    long lag = worstLagMillis(_ -> List.of(CostlyFillsTest.searchForIt()), notifier::progress);
+
+    assertThat(lag).isLessThanOrEqualTo(Recovery.FRESH_MILLIS);
+  }
+
   /** A crowd of newcomers that nobody watches, while the stock of the watched goes on leaving. */
   @Test
   void onAWatchBehindABacklogOfFills() {

@@ -1,5 +1,6 @@
 package org.nearwatch.matcher.refill;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,6 +20,7 @@ import org.nearwatch.storage.PastQuestion;
 import org.nearwatch.storage.Question;
 import org.nearwatch.storage.StoreClient;
 import org.nearwatch.storage.StoreProtocol;
+import org.nearwatch.storage.StoreProtocol.Pace;
 import org.nearwatch.storage.StoredMatch;
 
 /**
@@ -34,12 +36,18 @@ public final class StorePast implements Hindsight {
   /** A stream stands still for an answer, and must keep within the 2 s. */
   private static final long PROMPT_MILLIS = 500;
 
+  /** So a costly question is given up after this, though the store goes on with it. */
+  private static final long COSTLY_MILLIS = 1000;
+
   private record Subject(long subscription, long from, long to) {}
 
   private record Asked(
       Retrospect question, long atMillis, List<Consumer<@Nullable DatedResult>> askers) {
+    /** Only the first answer counts. */
     void answer(@Nullable DatedResult result) {
-      askers.forEach(asker -> asker.accept(result));
+      List<Consumer<@Nullable DatedResult>> all = List.copyOf(askers);
+      askers.clear();
+      all.forEach(asker -> asker.accept(result));
     }
   }
 
@@ -47,6 +55,11 @@ public final class StorePast implements Hindsight {
   private final StoreClient store;
   private final BooleanSupplier backlog;
   private final SequencedMap<Subject, Asked> queued = new LinkedHashMap<>();
+
+  /** Those that the store has passed over, and those of them that it is being asked alone. */
+  private final ArrayDeque<Asked> costly = new ArrayDeque<>();
+
+  private final List<Asked> alone = new ArrayList<>();
   private int calls;
   private boolean isDown;
 
@@ -100,6 +113,7 @@ public final class StorePast implements Hindsight {
     calls++;
     store.past(
         questions,
+        Pace.PROMPT,
         new StoreClient.Reply<>() {
           @Override
           public void onAnswer(List<Optional<PastAnswer>> answers, long position) {
@@ -107,12 +121,10 @@ public final class StorePast implements Hindsight {
             isDown = false;
             for (int i = 0; i < waiting.size(); i++) {
               Asked asked = waiting.get(i);
-              asked.answer(
-                  answers
-                      .get(i)
-                      .map(past -> resolve(asked.question(), past))
-                      .filter(asked.question()::agreesWith)
-                      .orElse(null));
+              answers
+                  .get(i)
+                  .ifPresentOrElse(
+                      past -> asked.answer(resolve(asked.question(), past)), () -> putOff(asked));
             }
             advance();
           }
@@ -129,17 +141,63 @@ public final class StorePast implements Hindsight {
         });
   }
 
+  private void putOff(Asked asked) {
+    boolean isStuck =
+        !alone.isEmpty() && loop.nowMillis() - alone.getFirst().atMillis() > COSTLY_MILLIS;
+    if (isStuck) {
+      asked.answer(null);
+    } else {
+      costly.add(asked);
+      loop.schedule(COSTLY_MILLIS, () -> asked.answer(null));
+      askAlone();
+    }
+  }
+
+  private void askAlone() {
+    costly.removeIf(asked -> asked.askers().isEmpty());
+    while (alone.size() < MOST_CALLS && !costly.isEmpty()) {
+      Asked asked = costly.removeFirst();
+      alone.add(asked);
+      store.past(
+          List.of(toStore(asked.question())),
+          Pace.AT_ANY_COST,
+          new StoreClient.Reply<>() {
+            @Override
+            public void onAnswer(List<Optional<PastAnswer>> answers, long position) {
+              end(answers.getFirst().orElse(PastAnswer.FORGOTTEN));
+            }
+
+            @Override
+            public void onUnavailable(int shard) {
+              end(PastAnswer.FORGOTTEN);
+            }
+
+            private void end(PastAnswer past) {
+              alone.remove(asked);
+              asked.answer(resolve(asked.question(), past));
+              askAlone();
+            }
+          });
+    }
+  }
+
   private static PastQuestion toStore(Retrospect asked) {
     Reach all = Reach.through(Double.POSITIVE_INFINITY);
     return new PastQuestion(
         new Question(asked.subscribe(), asked.after(), all, asked.k()), asked.from(), asked.to());
   }
 
-  private static DatedResult resolve(Retrospect asked, PastAnswer past) {
+  private static @Nullable DatedResult resolve(Retrospect asked, PastAnswer past) {
+    if (past.memory() == PastAnswer.Memory.NONE) {
+      return null;
+    }
     Stream<Retrospect.Life> live = past.live().stream().map(each -> life(each, Long.MAX_VALUE));
     Stream<Retrospect.Life> removed =
         past.removed().stream().map(each -> life(each.match(), each.at()));
-    return asked.resolve(Stream.concat(live, removed).toList(), past.isWhole());
+    DatedResult result =
+        asked.resolve(
+            Stream.concat(live, removed).toList(), past.memory() == PastAnswer.Memory.WHOLE);
+    return asked.agreesWith(result) ? result : null;
   }
 
   private static Retrospect.Life life(StoredMatch match, long removedAt) {

@@ -70,8 +70,8 @@ public final class Inquiry {
     return new Visit(segments, segments.getLast().lastPosition(), new Walk(search, segments));
   }
 
-  /** The answer to a question about the past, or null if the contents have forgotten that. */
-  public @Nullable PastAnswer past() {
+  /** The answer to a question about the past. */
+  public PastAnswer past() {
     return search.past();
   }
 

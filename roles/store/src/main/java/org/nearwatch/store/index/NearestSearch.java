@@ -149,12 +149,12 @@ final class NearestSearch {
     return List.copyOf(found);
   }
 
-  /** Once it is done, for a search with a span. Null if the shard has forgotten the end of that. */
-  @Nullable PastAnswer past() {
+  /** Once it is done, for a search with a span. */
+  PastAnswer past() {
     Span asked = Objects.requireNonNull(span);
     long since = asked.removes().since();
     if (since > asked.to()) {
-      return null;
+      return PastAnswer.FORGOTTEN;
     }
     List<PastAnswer.Removed> near =
         removed.stream()
@@ -162,7 +162,9 @@ final class NearestSearch {
             .distinct()
             .toList();
     boolean isWhole = since <= asked.from() && near.size() <= PastAnswer.MOST_REMOVED;
-    return new PastAnswer(matches(), isWhole ? near : List.of(), isWhole);
+    return isWhole
+        ? new PastAnswer(matches(), near, PastAnswer.Memory.WHOLE)
+        : new PastAnswer(matches(), List.of(), PastAnswer.Memory.END);
   }
 
   /** Terms of which every match in a run has one, and as few other docs as may be. */
