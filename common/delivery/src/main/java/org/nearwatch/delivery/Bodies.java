@@ -5,12 +5,16 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.record.Records;
 
 /**
  * The stored records that a matcher's results refer to: subscribes and posts, whole, as in the
  * feed. Called on the matcher's loop. The record at a position never changes.
  */
 public interface Bodies {
+  /** The most that one fetched record takes: all the words that it may keep, and a whole write. */
+  int MOST_RECORD_BYTES = Records.MAX_WORDS_BYTES + (20 << 10);
+
   /** The record if it is in memory, as those lately stored or fetched are, and otherwise null. */
   byte @Nullable [] peek(int group, long position);
 

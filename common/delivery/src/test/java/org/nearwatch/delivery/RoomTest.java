@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.record.SubscriptionKey;
@@ -60,18 +61,28 @@ class RoomTest {
 
   @Test
   void allLinksTogetherHaveBoundedFetchesAndAllAreServed() {
+    assertThat(fetchFor(10, 40, 1).mostFetches).isBetween(10, 32 + 10);
+  }
+
+  /** Nothing tells how long a post is until it has been fetched. */
+  @Test
+  void theFetchesOfManyLinksFitInASmallHeapHoweverLongThePosts() {
+    assertThat(fetchFor(40, 3, 20).mostFetchedRecords * (80L << 10)).isLessThan(20 << 20);
+  }
+
+  private static TestMatcher fetchFor(int links, int results, int k) {
     Rig rig = new Rig(2, 1);
     rig.matchers.getLast().node.kill();
     TestMatcher matcher = rig.matchers.getFirst();
     matcher.node.kill();
     matcher.maxRequests = 10_000;
     matcher.boot(0);
-    List<SubscriptionKey> keys = rig.subscribeMany(40, 1, 1);
-    rig.postNearer(1);
+    List<SubscriptionKey> keys = rig.subscribeMany(results, 1, k);
+    IntStream.range(0, k).forEach(_ -> rig.postNearer(1));
     matcher.coldThrough = rig.feed.position();
     matcher.diskMillis = 50;
     List<CheckedSink> sinks = new ArrayList<>();
-    for (int n = 0; n < 10; n++) {
+    for (int n = 0; n < links; n++) {
       var client = new DeliveryClient(rig.world.node(new Address("other" + n, 1)).boot(), n);
       client.follow(rig.feed.plan());
       CheckedSink sink = new CheckedSink(rig.world, rig.feed, keys, 0, true);
@@ -79,7 +90,7 @@ class RoomTest {
       sinks.add(sink);
     }
     sinks.forEach(sink -> rig.awaitFresh(sink, 3000));
-    assertThat(matcher.mostFetches).isBetween(10, 32 + 10);
+    return matcher;
   }
 
   private static Rig limited(int matchers) {

@@ -39,6 +39,7 @@ final class TestMatcher {
   int diskMillis = 5;
   int coldReads;
   int mostFetches;
+  int mostFetchedRecords;
   int maxRequests = DeliveryServer.MAX_REQUESTS;
   int bodiesRead;
 
@@ -49,6 +50,7 @@ final class TestMatcher {
   private final Map<Integer, Engine> engines = new TreeMap<>();
   private DeliveryServer server;
   private int fetches;
+  private int fetchedRecords;
   private int tick;
   private int newestSeen;
   private int quietPolls;
@@ -113,10 +115,13 @@ final class TestMatcher {
     public void fetch(int group, long[] positions, Consumer<byte[][]> done) {
       coldReads += (int) LongStream.of(positions).filter(at -> at <= coldThrough).count();
       mostFetches = Math.max(mostFetches, ++fetches);
+      fetchedRecords += positions.length;
+      mostFetchedRecords = Math.max(mostFetchedRecords, fetchedRecords);
       loop.schedule(
           diskMillis,
           () -> {
             fetches--;
+            fetchedRecords -= positions.length;
             if (bodiesDamaged) {
               server.remove(group);
             }

@@ -36,7 +36,9 @@ public final class ChangeServer {
    */
   private static final int PAGES_A_TURN = 4;
 
-  /** Pages that wait for the disk. More would only hold up the matcher's other chores. */
+  /**
+   * Pages of one lane that wait for the disk. More would only hold up the matcher's other chores.
+   */
   private static final int MAX_FETCHES = 8;
 
   /** A gateway's windows come to far fewer. */
@@ -48,6 +50,12 @@ public final class ChangeServer {
   /** A fetch has no limit in bytes, so its page ends with the result that brings it to so many. */
   private static final int FETCHED_RECORDS = 16;
 
+  /** The same for a fetch from the store, if the heap can take so many of the longest. */
+  private static final int BORROWED_RECORDS = 64;
+
+  /** A reader that lacks what is older than this is catching up. */
+  private static final int IN_STEP_MILLIS = 5000;
+
   /** Reads records from files in one go, giving way to all that someone watches. */
   public interface Archive {
     /** Calls back later with the first of them, up to so many bytes or one that is missing. */
@@ -55,6 +63,18 @@ public final class ChangeServer {
   }
 
   private record Asked(long id, PageQuestion question, long atNanos) {}
+
+  /** Readers that catch up have a lane to themselves, since nearly all their pages are slow. */
+  private static final class Lane {
+    int fetches;
+  }
+
+  /** What one gateway waits for in one lane. */
+  private record Line(Link link, Lane lane, ArrayDeque<Runnable> waiting) {
+    boolean mayMove() {
+      return !waiting.isEmpty() && link.isWritable() && lane.fetches < MAX_FETCHES;
+    }
+  }
 
   private final Loop loop;
   private final Bodies bodies;
@@ -69,9 +89,16 @@ public final class ChangeServer {
   /** From here on every progress is of this release, which passes over no short result. */
   private long upgradedAt = Long.MAX_VALUE;
 
+  private final Lane inStep = new Lane();
+  private final Lane catchingUp = new Lane();
+  private final List<Line> lines = new ArrayList<>();
+
+  /** How far the copies had come at each of the last patrols. */
+  private final ArrayDeque<Long> positions = new ArrayDeque<>(List.of(0L));
+
+  private final int mostFetched;
   private long linkedAtMillis;
   private boolean awake;
-  private int fetches;
   private int turn;
 
   /** How many matches fill a page, going by the last. It spares reading records that do not fit. */
@@ -89,7 +116,8 @@ public final class ChangeServer {
   /**
    * Starts to accept gateways, and serves them the copies that {@code delivery} offers.
    *
-   * @param historyBytes for all copies together. Records read from files may take as much again.
+   * @param historyBytes for all copies together. Records read from files may take as much again,
+   *     and a fetch half.
    * @param spareBytes what slow readers' rounds may hold besides, for as long as it is spare
    */
   public ChangeServer(
@@ -107,6 +135,7 @@ public final class ChangeServer {
     histories = new Histories(loop, historyBytes, spareBytes);
     delivery.observe(histories);
     cache = new RecordCache(historyBytes);
+    mostFetched = Math.clamp(historyBytes / 2 / Bodies.MOST_RECORD_BYTES, 1, BORROWED_RECORDS);
     loop.every(ChangeProtocol.MARKS_MILLIS, this::patrol);
     env.network().serve(ChangeProtocol.SERVICE, Gateway::new);
   }
@@ -135,6 +164,10 @@ public final class ChangeServer {
   }
 
   private void patrol() {
+    positions.add(histories.highest());
+    if (positions.size() > IN_STEP_MILLIS / ChangeProtocol.MARKS_MILLIS) {
+      positions.removeFirst();
+    }
     if (!gateways.isEmpty()) {
       linkedAtMillis = loop.nowMillis();
       sendMarks(gateways);
@@ -159,18 +192,17 @@ public final class ChangeServer {
     }
   }
 
-  /** Gateways take turns. */
+  /** Lines take turns. */
   private void answerSome() {
     awake = false;
     long before = loop.cpuNanos();
     int answered = 0;
-    for (int idle = 0; idle < gateways.size() && answered < PAGES_A_TURN; ) {
-      turn = (turn + 1) % gateways.size();
-      Gateway gateway = gateways.get(turn);
-      if (gateway.waiting.isEmpty() || !gateway.link.isWritable() || fetches >= MAX_FETCHES) {
+    for (int idle = 0; idle < lines.size() && answered < PAGES_A_TURN; ) {
+      turn = (turn + 1) % lines.size();
+      if (!lines.get(turn).mayMove()) {
         idle++;
       } else {
-        gateway.waiting.removeFirst().run();
+        lines.get(turn).waiting().removeFirst().run();
         answered++;
         idle = 0;
       }
@@ -181,20 +213,19 @@ public final class ChangeServer {
     cpuNanos += loop.cpuNanos() - before;
   }
 
-  private void answer(Gateway gateway, Asked asked) {
-    Link link = gateway.link;
+  private void answer(Line line, Asked asked) {
     queueNanos += loop.nowNanos() - asked.atNanos();
     PageSearch.Found found =
         histories.search(asked.question(), matchesAPage, recalling(asked.question()));
     if (found == null) {
-      refuse(link, asked);
+      refuse(line.link(), asked);
     } else if (found.hidden().isEmpty()) {
-      draft(link, asked, found);
+      draft(line, asked, found);
     } else {
       recall(
           found,
           whole -> {
-            gateway.waiting.addFirst(() -> draft(link, asked, whole));
+            line.waiting().addFirst(() -> draft(line, asked, whole));
             wake();
           });
     }
@@ -226,19 +257,20 @@ public final class ChangeServer {
     }
   }
 
-  private void draft(Link link, Asked asked, PageSearch.Found found) {
+  private void draft(Line line, Asked asked, PageSearch.Found found) {
+    Link link = line.link();
     PageQuestion question = asked.question();
     LongFunction<byte @Nullable []> memory = post -> inMemory(question.group(), post);
-    PageDraft draft = new PageDraft(question, found, memory, Integer.MAX_VALUE);
+    PageDraft draft = new PageDraft(question, found, memory, Integer.MAX_VALUE, mostFetched);
     if (draft.missing().length == 0) {
       send(link, asked, draft, Reply.PAGE);
       return;
     }
-    fetches++;
+    line.lane().fetches++;
     long readAtNanos = loop.nowNanos();
     Consumer<PageDraft> supplied =
         page -> {
-          fetches--;
+          line.lane().fetches--;
           fileNanos += loop.nowNanos() - readAtNanos;
           send(link, asked, page, Reply.COLD_PAGE);
           wake();
@@ -252,7 +284,9 @@ public final class ChangeServer {
             draft.supply(kept, records);
             fetch(question.group(), draft, draft.missing(/* borrowed= */ true), supplied);
           } else {
-            PageDraft shorter = new PageDraft(question, found, memory, FETCHED_RECORDS);
+            PageDraft shorter =
+                new PageDraft(
+                    question, found, memory, Math.min(FETCHED_RECORDS, mostFetched), mostFetched);
             // A fetch also tells damage from a record that is no longer needed.
             fetch(question.group(), shorter, shorter.missing(), supplied);
           }
@@ -312,16 +346,20 @@ public final class ChangeServer {
 
   private final class Gateway implements LinkHandler {
     final Link link;
-    final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
+    final Line prompt;
+    final Line behind;
     List<Long> aims = List.of();
 
     Gateway(Link link) {
       this.link = link;
+      prompt = new Line(link, inStep, new ArrayDeque<>());
+      behind = new Line(link, catchingUp, new ArrayDeque<>());
     }
 
     @Override
     public void onOpen(Link opened) {
       gateways.add(this);
+      lines.addAll(List.of(prompt, behind));
       linkedAtMillis = loop.nowMillis();
       histories.keep(true);
       sendMarks(List.of(this));
@@ -334,11 +372,12 @@ public final class ChangeServer {
         aims = in.list(WireReader::varlong);
         return;
       }
-      if (waiting.size() >= MAX_WAITING) {
+      if (prompt.waiting().size() + behind.waiting().size() >= MAX_WAITING) {
         throw new MalformedException("a gateway has asked over " + MAX_WAITING + " questions");
       }
       var asked = new Asked(id, PageQuestion.read(in), loop.nowNanos());
-      waiting.add(() -> answer(this, asked));
+      Line line = asked.question().after() < positions.getFirst() ? behind : prompt;
+      line.waiting().add(() -> answer(line, asked));
       wake();
     }
 
@@ -350,6 +389,7 @@ public final class ChangeServer {
     @Override
     public void onClosed(Link closed) {
       gateways.remove(this);
+      lines.removeAll(List.of(prompt, behind));
     }
   }
 }

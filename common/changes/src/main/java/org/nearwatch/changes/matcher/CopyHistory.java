@@ -3,11 +3,13 @@ package org.nearwatch.changes.matcher;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.engine.Trail;
 
@@ -97,6 +99,10 @@ final class CopyHistory {
   private long heldBytes;
   private long began;
   private long since;
+
+  /** The steps up to here are those of a parent, which its other children have too. */
+  private long sharedThrough;
+
   private long position;
   private long bytes;
 
@@ -117,7 +123,32 @@ final class CopyHistory {
     remnants.forEach(each -> copy.keep(each.aim, each.step.withDeparted(isOwn)));
     copy.began = began;
     copy.since = since;
+    copy.sharedThrough = position;
     return copy;
+  }
+
+  /** For the child of a merge. The two stand at one position, and are of no more use. */
+  static CopyHistory merge(CopyHistory one, CopyHistory other) {
+
+    CopyHistory merged = new CopyHistory(one.position);
+    // A step that both have would be undone twice.
+    long shared = Math.min(one.sharedThrough, other.sharedThrough);
+    merged.sharedThrough = Math.max(one.sharedThrough, other.sharedThrough);
+    merged.began = Math.max(one.began, other.began);
+    merged.since = Math.max(shared, Math.max(one.since, other.since));
+    merged.aims.addAll(one.aims.tailSet(shared));
+    merged.aims.retainAll(other.aims);
+    for (CopyHistory half : List.of(one, other)) {
+      half.hold(merged.aims);
+      half.forgetThrough(merged.since);
+      half.remnants.forEach(each -> merged.keep(each.aim, each.step));
+      merged.bytes += half.bytes;
+    }
+    merged.remnants.sort(Comparator.comparingLong(each -> each.step.end()));
+    Stream.concat(one.steps.stream(), other.steps.stream())
+        .sorted(Comparator.comparingLong(Step::end))
+        .forEach(merged.steps::add);
+    return merged;
   }
 
   /**
@@ -248,7 +279,6 @@ final class CopyHistory {
     if (at < since || at > position) {
       return false;
     }
-    List<Step> later = after(at);
-    return later.isEmpty() || later.getLast().start() >= at;
+    return after(at).stream().allMatch(step -> step.start() >= at);
   }
 }

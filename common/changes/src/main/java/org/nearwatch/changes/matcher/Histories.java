@@ -19,7 +19,10 @@ import org.nearwatch.engine.Trail;
  * loop's tasks, each engine must stand at the position last given for it.
  */
 final class Histories implements CopyObserver {
-  /** A child that is not running this long after its split will not start where that left it. */
+  /**
+   * A child that is not running this long after its split or merge will not start where that left
+   * it.
+   */
   private static final long LEGACY_MILLIS = 10_000;
 
   private static final class Copy {
@@ -40,8 +43,11 @@ final class Histories implements CopyObserver {
   private final LongSupplier spareBytes;
   private final SortedMap<Integer, Copy> copies = new TreeMap<>();
 
-  /** By the child of a split: its parent's history, so that a split interrupts no round. */
+  /** By child: its parents' history, so that no split or merge interrupts a round. */
   private final SortedMap<Integer, Legacy> legacies = new TreeMap<>();
+
+  /** By the parent of a merge that has retired first. */
+  private final SortedMap<Integer, Legacy> halves = new TreeMap<>();
 
   /** For the step that is under way. A trail that is larger could not be kept anyway. */
   private final Trail.Room trails;
@@ -92,6 +98,15 @@ final class Histories implements CopyObserver {
         CopyHistory history = parent.history.copy(key -> split.into().locate(key) == child);
         legacies.put(child, new Legacy(history, loop.nowMillis()));
       }
+    } else if (kept && parent != null && step instanceof Step.MergeGroups merge) {
+      Legacy other = halves.remove(merge.low() + merge.high() - group);
+      if (other == null) {
+        halves.put(group, new Legacy(parent.history, loop.nowMillis()));
+      } else if (other.history.position() == parent.history.position()) {
+        legacies.put(
+            merge.merged(),
+            new Legacy(CopyHistory.merge(other.history, parent.history), loop.nowMillis()));
+      }
     }
   }
 
@@ -105,6 +120,7 @@ final class Histories implements CopyObserver {
     if (kept != on) {
       kept = on;
       legacies.clear();
+      halves.clear();
       for (Copy copy : copies.values()) {
         copy.engine.keepTrail(on ? trails : null);
         copy.history = new CopyHistory(copy.history.position());
@@ -114,7 +130,9 @@ final class Histories implements CopyObserver {
 
   /** Holds the aims of the rounds that are under way, and drops what is old or does not fit. */
   void trim(Set<Long> aims) {
-    legacies.values().removeIf(legacy -> loop.nowMillis() - legacy.atMillis > LEGACY_MILLIS);
+    for (var each : List.of(legacies, halves)) {
+      each.values().removeIf(legacy -> loop.nowMillis() - legacy.atMillis > LEGACY_MILLIS);
+    }
     copies.values().forEach(copy -> copy.history.hold(aims));
     fit();
   }
@@ -146,6 +164,10 @@ final class Histories implements CopyObserver {
 
   long bytes() {
     return copies.values().stream().mapToLong(copy -> copy.history.bytes()).sum();
+  }
+
+  long highest() {
+    return copies.values().stream().mapToLong(copy -> copy.history.position()).max().orElse(0);
   }
 
   List<Long> marks() {

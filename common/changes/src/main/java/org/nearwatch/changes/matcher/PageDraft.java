@@ -14,8 +14,6 @@ import org.nearwatch.engine.RankedMatch;
 
 /** The results of a page, while their new matches' records are gathered. */
 final class PageDraft {
-  /** A fetch from the store has no limit in bytes, so a page ends once it needs so many posts. */
-  private static final int MOST_BORROWED = 64;
 
   private final PageQuestion question;
   private final PageSearch.Found found;
@@ -35,13 +33,14 @@ final class PageDraft {
 
   /**
    * Takes the records that are in memory. It leaves out the results that come once those fill a
-   * page, or once {@code mostMissing} others are needed.
+   * page, or once {@code mostMissing} others are needed, or {@code mostBorrowed} from the store.
    */
   PageDraft(
       PageQuestion question,
       PageSearch.Found all,
       LongFunction<byte @Nullable []> memory,
-      int mostMissing) {
+      int mostMissing,
+      int mostBorrowed) {
     this.question = question;
     indexes = new Long2IntOpenHashMap(2 * all.changes().size());
     indexes.defaultReturnValue(-1);
@@ -55,7 +54,7 @@ final class PageDraft {
       boolean isFull =
           bytes >= Page.EVENT_BYTES
               || absent.size() >= mostMissing
-              || shards.size() >= MOST_BORROWED;
+              || shards.size() >= mostBorrowed;
       if (isFull && change.hash() > lastHash) {
         taken = new PageSearch.Found(all.changes().subList(0, i), change.hash(), all.waits());
         break;

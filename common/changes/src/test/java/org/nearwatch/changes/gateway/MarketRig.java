@@ -86,7 +86,7 @@ final class MarketRig implements ChangeSink {
   private final Set<Long> everShort = new HashSet<>();
   private final Set<Told> distinct = new HashSet<>();
   private final Env gateway;
-  private final ChangeClient client;
+  final ChangeClient client;
   private long shown;
   private long furthest;
 
@@ -95,6 +95,7 @@ final class MarketRig implements ChangeSink {
     int stride = 1;
 
     boolean cold;
+    int fetchMillis = 2;
 
     private final Env env;
     private final Engine engine = new Engine();
@@ -113,7 +114,7 @@ final class MarketRig implements ChangeSink {
           (posts, _, _, done) -> {
             var run =
                 Arrays.stream(posts).takeWhile(kept::contains).mapToObj(records::get).toList();
-            env.loop().execute(() -> done.accept(run));
+            env.loop().schedule(fetchMillis, () -> done.accept(run));
           };
 
       Hindsight store = (question, done) -> recall(question, done, STORE_PATIENCE_MILLIS);
@@ -200,14 +201,14 @@ final class MarketRig implements ChangeSink {
             .isTrue();
       }
       byte[][] found = Arrays.stream(posts).mapToObj(records::get).toArray(byte[][]::new);
-      env.loop().schedule(2, () -> done.accept(found));
+      env.loop().schedule(fetchMillis, () -> done.accept(found));
     }
   }
 
   MarketRig(long seed, long historyBytes) throws Plan.RejectedException {
     world = new SimWorld(seed);
     gateway = world.node(new Address("gateway", 1)).boot();
-    client = new ChangeClient(gateway, new AtomicInteger(), 16 << 20);
+    client = new ChangeClient(gateway, new AtomicInteger(), 64 << 20);
     List<Step> steps = new ArrayList<>();
     for (String name : List.of("a", "b")) {
       copies.add(new Copy(new Address(name, 1), historyBytes));

@@ -11,6 +11,9 @@ import org.junit.jupiter.api.Test;
 import org.nearwatch.changes.protocol.PageQuestion;
 import org.nearwatch.changes.protocol.Part;
 import org.nearwatch.core.io.Address;
+import org.nearwatch.core.plan.Branch;
+import org.nearwatch.core.plan.Split;
+import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.engine.Engine;
@@ -92,6 +95,53 @@ class HistoriesTest {
     assertThat(histories.bytes()).isLessThanOrEqualTo(ROOM);
   }
 
+  @Test
+  void anAimOutlastsAMerge() {
+    start(2);
+    spare = ROOM;
+    long aim = step(K);
+    for (int i = 0; i < 2 * K; i++) {
+      histories.trim(Set.of(aim));
+      step(1);
+    }
+    long later = position;
+    step(1);
+
+    merge(0, 1, 2, Engine.merge(engines.get(0), engines.get(1)));
+
+    assertResultsAt(2, aim, 2 * SUBSCRIPTIONS);
+    assertResultsAt(2, later, 2 * SUBSCRIPTIONS);
+  }
+
+  /** Both halves have their parent's steps, which must not be undone twice. */
+  @Test
+  void trapHalvesThatMergeAgainKnowNothingFromBeforeTheirSplit() {
+    start(1);
+    spare = ROOM;
+    long aim = step(K);
+    histories.trim(Set.of(aim));
+    step(1);
+    var halves = new Branch.Fork(new Split.Hash(1), new Branch.Leaf(1), new Branch.Leaf(2));
+    histories.retires(0, new Step.SplitGroup(0, halves, "test"));
+    histories.remove(0);
+    Engine.Halves parts = engines.getFirst().split(key -> halves.locate(key) == 1);
+    histories.add(1, parts.matching(), position);
+    histories.add(2, parts.rest(), position);
+
+    merge(1, 2, 3, engines.getFirst());
+
+    assertThat(histories.search(question(3, aim), 1, PageSearch.Recalling.NONE)).isNull();
+    assertResultsAt(3, position);
+  }
+
+  private void merge(int low, int high, int merged, Engine engine) {
+    for (int parent : List.of(low, high)) {
+      histories.retires(parent, new Step.MergeGroups(low, high, merged, "test"));
+      histories.remove(parent);
+    }
+    histories.add(merged, engine, position);
+  }
+
   private void start(int groups) {
     histories.keep(true);
     for (int group = 0; group < groups; group++) {
@@ -137,12 +187,16 @@ class HistoriesTest {
   }
 
   private void assertResultsAt(int group, long at) {
+    assertResultsAt(group, at, SUBSCRIPTIONS);
+  }
+
+  private void assertResultsAt(int group, long at, int count) {
     PageSearch.Found found =
         histories.search(question(group, at), Integer.MAX_VALUE, PageSearch.Recalling.NONE);
     assertThat(found).isNotNull();
     long[] nearest = LongStream.range(0, K).map(i -> at - i).toArray();
     assertThat(found.changes())
-        .hasSize(SUBSCRIPTIONS)
+        .hasSize(count)
         .allSatisfy(change -> assertThat(change.order()).isEqualTo(nearest));
   }
 }

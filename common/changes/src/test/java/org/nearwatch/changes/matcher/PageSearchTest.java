@@ -137,10 +137,11 @@ class PageSearchTest {
               taken.add(post);
               return new byte[16_000];
             },
-            Integer.MAX_VALUE);
+            Integer.MAX_VALUE,
+            1);
 
     assertThat(taken).hasSizeBetween(12, 32);
-    assertThat(new PageDraft(question, found, _ -> null, 16).missing()).hasSizeBetween(16, 35);
+    assertThat(new PageDraft(question, found, _ -> null, 16, 1).missing()).hasSizeBetween(16, 35);
   }
 
   @Test
@@ -239,7 +240,7 @@ class PageSearchTest {
           PageSearch.run(
               engine, history, question, 1 + random.nextInt(1000), PageSearch.Recalling.NONE);
       var out = new WireWriter();
-      assertThat(new PageDraft(question, some, records::get, 1).write(out)).isTrue();
+      assertThat(new PageDraft(question, some, records::get, 1, 1).write(out)).isTrue();
       Page page = Page.read(question, false, new WireReader(out.toBytes()));
       page.forEach(
           change -> {

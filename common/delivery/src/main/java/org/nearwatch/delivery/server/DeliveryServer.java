@@ -4,7 +4,9 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeStatus;
@@ -45,6 +47,10 @@ public final class DeliveryServer {
   private final Int2ObjectMap<ServedCopy> byGroup = new Int2ObjectLinkedOpenHashMap<>();
   private final Int2ObjectMap<ServedCopy> bySerial = new Int2ObjectOpenHashMap<>();
   private final List<GatewayTrunk> gateways = new ArrayList<>();
+
+  /** Those of all gateways, in the order in which they get the room that a fetch leaves. */
+  private final Set<GatewayLink> channels = new LinkedHashSet<>();
+
   private final List<CopyObserver> observers = new ArrayList<>();
   private final ServerTally tally = new ServerTally();
   private final Slicer answers;
@@ -152,8 +158,7 @@ public final class DeliveryServer {
     if (copy != null) {
       bySerial.remove(copy.serial);
       observers.forEach(each -> each.remove(group));
-      gateways.forEach(
-          gateway -> gateway.channels().forEach(channel -> channel.forgetChanges(copy)));
+      channels.forEach(channel -> channel.forgetChanges(copy));
       copy.requests().forEach(request -> request.gateway.forget(request));
       copiesChanged();
     }
@@ -192,7 +197,19 @@ public final class DeliveryServer {
   /** Opens a channel, whose first frame will list the copies. */
   GatewayLink open(Consumer<WireWriter> channel) {
     wake();
-    return new GatewayLink(this, links++, loop, channel, bodies, tally);
+    var link = new GatewayLink(this, links++, loop, channel, bodies, tally);
+    channels.add(link);
+    return link;
+  }
+
+  void goesLast(GatewayLink channel) {
+    if (channels.remove(channel)) {
+      channels.add(channel);
+    }
+  }
+
+  void closed(GatewayLink channel) {
+    channels.remove(channel);
   }
 
   void closed(GatewayTrunk gateway) {
@@ -228,10 +245,8 @@ public final class DeliveryServer {
 
   private int answerSome() {
     int answered = 0;
-    for (GatewayTrunk gateway : gateways) {
-      for (GatewayLink channel : gateway.channels()) {
-        answered += channel.answerOne() ? 1 : 0;
-      }
+    for (GatewayLink channel : channels) {
+      answered += channel.answerOne() ? 1 : 0;
     }
     return answered;
   }

@@ -2,7 +2,9 @@ package org.nearwatch.delivery.server;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectArrayMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectFunction;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -89,6 +91,19 @@ final class FrameWriter {
   /** The {@link RankedMatch#shard} of each. */
   int[] missingShards() {
     return missingShards.toIntArray();
+  }
+
+  /** Those of some records that the last answer's result, or its subscription, still needs. */
+  Long2ObjectMap<byte[]> stillNeeded(Request request, Long2ObjectFunction<byte[]> fetched) {
+    Long2ObjectMap<byte[]> needed = new Long2ObjectArrayMap<>();
+    for (int rank = 0; rank <= count; rank++) {
+      long position = rank < count ? order[rank] : request.subscription;
+      byte[] record = fetched.get(position);
+      if (record != null) {
+        needed.put(position, record);
+      }
+    }
+    return needed;
   }
 
   /**

@@ -108,6 +108,7 @@ final class GatewayLink {
   }
 
   void close() {
+    server.closed(this);
     credit.close();
     List.copyOf(requests.values()).forEach(this::forget);
   }
@@ -275,7 +276,7 @@ final class GatewayLink {
             }
           });
     } else if (server.places.mayFetch(fetches)) {
-      fetch(request, fetched);
+      fetch(request, frame.stillNeeded(request, fetched));
     } else {
       request.state = State.OWED;
       cold.add(request);
@@ -301,19 +302,21 @@ final class GatewayLink {
   }
 
   /** The result may change meanwhile, so it is looked at afresh when the bodies have come. */
-  private void fetch(Request request, Long2ObjectFunction<byte[]> earlier) {
+  private void fetch(Request request, Long2ObjectMap<byte[]> earlier) {
     long[] positions = frame.missing();
     request.state = State.FETCHING;
     if (request.has(DeliveryProtocol.RESUMES)) {
       request.copy.recalls.add(request);
     }
-    server.places.fetchBegan(++fetches);
+    int held = positions.length + earlier.size();
+    server.places.fetchBegan(++fetches, held);
     bodies.fetch(
         request.copy.group,
         positions,
         frame.missingShards(),
         records -> {
-          server.places.fetchEnded(--fetches);
+          server.places.fetchEnded(--fetches, held);
+          server.goesLast(this);
           if (request.state == State.FETCHING) {
             Long2ObjectMap<byte[]> fetched = new Long2ObjectArrayMap<>(positions, records);
             answer(

@@ -30,10 +30,6 @@ final class GatewayTrunk implements LinkHandler {
     parcels = new Parcels(link);
   }
 
-  List<GatewayLink> channels() {
-    return channels;
-  }
-
   @Override
   public void onOpen(Link opened) {
     server.opened(this);

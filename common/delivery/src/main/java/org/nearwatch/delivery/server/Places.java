@@ -1,5 +1,6 @@
 package org.nearwatch.delivery.server;
 
+import org.nearwatch.delivery.Bodies;
 import org.nearwatch.delivery.DeliveryProtocol;
 
 /**
@@ -13,23 +14,32 @@ import org.nearwatch.delivery.DeliveryProtocol;
 final class Places {
   private static final int WATCHES_A_READ = 4;
 
-  /** Keeps a disk busy, and holds at most 10 MiB of the largest results. */
+  /** Keeps a disk busy. */
   private static final int FETCHES_A_LINK = 32;
 
-  /** The largest result takes less memory than so many watches. */
+  /** A matcher that serves more watches has more gateways to keep busy. */
   private static final int WATCHES_A_FETCH = 4096;
+
+  /** Requests may take a sixteenth of the heap, so this makes an eighth. */
+  private static final long FETCHED_BYTES_A_WATCH = 256;
+
+  private static final long LEAST_FETCHED_BYTES = 16 << 20;
 
   private final int limit;
   private final int mostFetches;
+  private final long mostRecords;
   private int reads;
   private int watches;
   private int inherited;
   private int fetches;
   private int fetchingLinks;
+  private int records;
 
   Places(int limit) {
     this.limit = limit;
     mostFetches = Math.max(FETCHES_A_LINK, limit / WATCHES_A_FETCH);
+    mostRecords =
+        Math.max(LEAST_FETCHED_BYTES, FETCHED_BYTES_A_WATCH * limit) / Bodies.MOST_RECORD_BYTES;
   }
 
   /** Gives a request a place, if there is one. */
@@ -47,21 +57,31 @@ final class Places {
     count(request, -1);
   }
 
-  /** A link that has {@code own} fetches gets an equal share of them all, and at least one. */
+  /**
+   * A link that has {@code own} fetches gets an equal share of them all. No record's length is
+   * known before it has come, so each counts as the longest. Half of those bytes are kept for the
+   * links that have no fetch.
+   */
   boolean mayFetch(int own) {
-    return own == 0
-        || (fetches < mostFetches && own < Math.min(FETCHES_A_LINK, mostFetches / fetchingLinks));
+    if (own == 0) {
+      return records < mostRecords;
+    }
+    return records < mostRecords / 2
+        && fetches < mostFetches
+        && own < Math.min(FETCHES_A_LINK, mostFetches / fetchingLinks);
   }
 
-  /** A link has begun a fetch, and now has {@code own}. */
-  void fetchBegan(int own) {
+  /** A link has begun a fetch that holds so many records, and now has {@code own}. */
+  void fetchBegan(int own, int held) {
     fetches++;
+    records += held;
     fetchingLinks += own == 1 ? 1 : 0;
   }
 
-  /** A link's fetch has ended, and it now has {@code own}. */
-  void fetchEnded(int own) {
+  /** Such a fetch has ended, and its link now has {@code own}. */
+  void fetchEnded(int own, int held) {
     fetches--;
+    records -= held;
     fetchingLinks -= own == 0 ? 1 : 0;
   }
 
