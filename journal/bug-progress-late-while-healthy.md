@@ -24,7 +24,9 @@ a watch beyond each. Under 0.7 s the doubled lag fits the promise, and waiting w
 **On real processes,** a model testing this fix delayed both copies of one group by 1.2 s. With the delay between router and matcher, `progress` was 1.4 s old at the median, and 2.6 s at worst. With it between matcher and gateway,
 `progress` was 4 to 8 s old, and up to 10 s with splits, much as before the fix. `healthy` was then almost always false, and none of about 300,000 events was wrong.
 
-## Behind a slow link it is still late (open)
+## Behind a slow link it was still late
+
+This has since been [partly fixed](bug-slow-link-delays-progress.md).
 
 **Cause.** Credit comes back one round trip late, and a matcher takes late credit for a busy gateway. Behind 1.2 s it sends changes only at every 32nd tick. The stream's cuts lie between those, so it misses
 them and runs ahead again. Ticks are cut only when somebody writes, so 32 of them took over a second in the real run, and a missed cut cost that much more.

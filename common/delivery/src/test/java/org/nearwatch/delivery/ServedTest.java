@@ -209,17 +209,31 @@ class ServedTest {
 
   /** The same lag, but on the way from the group's matchers to the gateway. */
   @Test
-  @KnownBug(
-      value =
-          "late credit makes a matcher send at few cuts, so the stream cannot keep step with it",
-      failsWith = "ms] Expecting actual:")
   void aGroupBehindASlowLinkDelaysProgressByLittleMoreThanItsLag() {
+    watchBehindASlowLink(1);
+  }
+
+  @Test
+  @KnownBug(
+      value = "late credit makes a matcher send at every 32nd tick, however long those take",
+      failsWith = "ms] Expecting actual:")
+  void soItDoesIfTicksAreFew() {
+    watchBehindASlowLink(3);
+  }
+
+  private static void watchBehindASlowLink(int periodsATick) {
+    int[] periods = {0};
     Rig four = new Rig(4, 4);
     List<SubscriptionKey> both = four.subscribeMany(20, 1, 3);
     both.addAll(four.subscribeMany(20, 3, 3));
     CheckedSink sink = four.watch(both);
     four.awaitFresh(sink, 200);
-    four.traffic = () -> List.of(1, 3).forEach(four::postNearer);
+    four.traffic =
+        () -> {
+          if (++periods[0] % periodsATick == 0) {
+            List.of(1, 3).forEach(four::postNearer);
+          }
+        };
     for (int millis = 300; millis <= 1200; millis += 300) {
       for (TestMatcher far : four.matchers.subList(0, 2)) {
         four.world.network().delayOneWay(far.spec.address(), Rig.GATEWAY.address(), millis);

@@ -46,6 +46,11 @@ final class Front {
     return true;
   }
 
+  /** For how long its copies have gone on without sending their changes. */
+  long heldBackMillis(long nowMillis) {
+    return position > sentThrough ? nowMillis - movedMillis : 0;
+  }
+
   /** From when a stream should no longer expect it to move; later for one that must wait. */
   long stoppedAtMillis(boolean mustWait) {
     return movedMillis + (mustWait ? MOST_PATIENCE_MILLIS : patienceMillis);

@@ -99,6 +99,10 @@ final class Source {
         : copy.front.stoppedAtMillis(mustWait);
   }
 
+  long heldBackMillis(long nowMillis) {
+    return copy == null ? 0 : copy.front.heldBackMillis(nowMillis);
+  }
+
   /** Runs a task once, when the copy in use may have sent further. */
   void whenMoved(Runnable task) {
     if (copy != null) {

@@ -277,6 +277,10 @@ public final class WatchStream {
       }
       boolean waits = awaitLateGroups();
       Source pacer = pacer();
+      if (pacer != null && pacer.heldBackMillis(now()) >= Slots.CUT_MILLIS) {
+        // Its credit is as late as it is, so it sends only at the roundest ticks.
+        stride = Tick.LONGEST_STRIDE;
+      }
       if (pacer != null && slots.wantsAnotherCut(now())) {
         addCut();
       }
@@ -310,7 +314,7 @@ public final class WatchStream {
         || tally.unsentBytes > tally.limits.unsentBytes() / 2) {
       return null;
     }
-    return await(last, now(), /* mustWait= */ false) ? last : null;
+    return await(last, now(), /* mustWait= */ true) ? last : null;
   }
 
   private boolean mayGoOn() {
