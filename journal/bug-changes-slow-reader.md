@@ -39,3 +39,5 @@ Two ways to send a `progress` when an aim is lost were run against `aSlowReaderG
 Giving each change a lower position does not help, as [all-changes.md](all-changes.md) found. Letting the gateway fetch a round ahead of its reader moves the same bytes to a node that has less room and no disk.
 What is left is to write the held entries to the matcher's disk, indexed by hash, and to keep their posts from compaction. That is bounded by one more copy of the results for each aim, so it is possible.
 It was not built: it needs a new file, and a change to what decides that a post may be deleted, where a mistake loses data. The reader misses nothing meanwhile, and resumes from `id:`.
+
+With a store, such a file would gain little: a removed post is dropped after a minute or two, and must be, so no round can be longer than that. [The store's past](a-store-with-a-past.md) ends there too.

@@ -128,8 +128,10 @@ final class CheckedStream implements EventSink {
     carried.clear(index);
     if (resumes && subscription.hasSpares()) {
       long[] known = subscription.resultAt(resumedAt);
+      // Only the store can date what a rebuild or a wait has hidden, and it may have forgotten.
       RESULTS_ARE_EXACT.require(
           subscription.wasRebuiltBetween(resumedAt, at)
+              || subscription.wasFilledBetween(resumedAt, at)
               || LongStream.rangeClosed(resumedAt + 1, at)
                   .anyMatch(p -> !Arrays.equals(subscription.resultAt(p), known)),
           () -> subscription + " came again, though it has not changed since " + resumedAt);

@@ -189,6 +189,7 @@ final class Feed {
   }
 
   private void filled(long position, Fill fill) {
+    fill.entries().forEach(entry -> subscriptions.get(entry.subscription()).filled(position));
     for (Fill.Post post : fill.posts()) {
       if (post.isStruck()) {
         trace.count("struck from a fill");

@@ -3,6 +3,7 @@ package org.nearwatch.sim;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
@@ -56,6 +57,26 @@ class OverlappingWaitsTest {
     assertThat(lag).isLessThanOrEqualTo(Recovery.FRESH_MILLIS);
   }
 
+  @Test
+  void aResumeFromInsideAWaitRepeatsNoResult() {
+    CheckedStream watch = watchStock();
+    worstLagMillis(this::sell, watch::progress);
+
+    CheckedStream resumed = watch.resumed();
+    long known = resumed.knownAt();
+    bazaar.world.runFor(3000);
+    long end = bazaar.feed.end();
+
+    open(resumed);
+
+    List<Subscription> unchanged =
+        resumed.unended().stream()
+            .filter(each -> Arrays.equals(each.resultAt(known), each.resultAt(end)))
+            .toList();
+    assertThat(unchanged).anyMatch(each -> each.wasFilledBetween(known, end));
+    assertThat(resumed.matchesSent()).isEqualTo(WATCHED - unchanged.size());
+  }
+
   /** A crowd of newcomers that nobody watches, while the stock of the watched goes on leaving. */
   @Test
   void onAWatchBehindABacklogOfFills() {
@@ -93,12 +114,16 @@ class OverlappingWaitsTest {
             .toList();
     bazaar.write(Bazaar.each(0, 2 * (STEPS + WATCHED) - 1, OverlappingWaitsTest::item));
     var sink = new CheckedStream(bazaar.feed, trace, watched, /* delta= */ true, 0);
-    var request =
-        new Watching(watched.stream().map(each -> each.key).toList(), 0, 0, /* delta= */ true, 50);
-    bazaar.cluster.watch(bazaar.gateway, request, sink, _ -> {});
-    bazaar.await("progress", () -> sink.progress() > 0);
+    open(sink);
     bazaar.delay(Role.STORE, Role.MATCHER, 100);
     return sink;
+  }
+
+  private void open(CheckedStream sink) {
+    var keys = sink.unended().stream().map(each -> each.key).toList();
+    var request = new Watching(keys, bazaar.feed.end(), sink.knownAt(), /* delta= */ true, 50);
+    bazaar.cluster.watch(bazaar.gateway, request, sink, _ -> {});
+    bazaar.await("progress", () -> sink.progress() > 0);
   }
 
   private static Write search(String word, boolean existing) {

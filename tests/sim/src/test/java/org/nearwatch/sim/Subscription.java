@@ -32,6 +32,7 @@ final class Subscription {
   private final List<Ranked> hits = new ArrayList<>();
 
   private final List<Long> rebuilds = new ArrayList<>();
+  private final List<Long> fills = new ArrayList<>();
   private int scanned;
 
   private long endedAt = Long.MAX_VALUE;
@@ -60,6 +61,14 @@ final class Subscription {
   /** Whether matches can leave its result, and older posts enter it. */
   boolean hasSpares() {
     return facts.spares() > 0;
+  }
+
+  void filled(long position) {
+    fills.add(position);
+  }
+
+  boolean wasFilledBetween(long after, long through) {
+    return fills.stream().anyMatch(fill -> fill > after && fill <= through);
   }
 
   void rebuilt(long position) {

@@ -87,7 +87,8 @@ final class Recalls {
       return;
     }
     dateIfUnseen(watch, view);
-    if (!view.isShort() || hindsight.isPrompt()) {
+    // One that is still UNSEEN is in its first wait on its stream, and those must end.
+    if (!view.isShort() || (hindsight.isPrompt() && !watch.has(DeliveryProtocol.UNSEEN))) {
       Recall recall = begin(watch);
       loop.schedule(PATIENCE_MILLIS, () -> end(watch, recall));
       if (view.isShort()) {

@@ -68,7 +68,7 @@ final class ResultPromises {
 
   /**
    * A resume must leave out the subscriptions that have gained no match since its known position,
-   * unless a rebuild of their group has hidden that.
+   * unless a rebuild of their group, or a wait for the store, has hidden that.
    */
   static void resumesSendOnlyNews(Truth truth, Verdict verdict) {
     for (RunHistory.Stream stream : truth.history.streams) {
@@ -82,6 +82,7 @@ final class ResultPromises {
         if (id != null && isHeld(truth, stream, id) && truth.knows(id)) {
           verdict.expect(
               truth.nextChange(id, stream.knownAt()) <= event.position()
+                  || truth.mayWaitAt(id, stream.knownAt())
                   || truth.history.rebuilds.stream()
                       .filter(rebuild -> mayHold(truth, rebuild, id))
                       .map(RunHistory.Rebuild::position)

@@ -88,6 +88,16 @@ final class TrueResults {
       return result;
     }
 
+    /** The position of its last change up to this one, or else of the subscribe. */
+    long lastThrough(long position) {
+      for (int i = countThrough(positions, position) - 1; i >= 0; i--) {
+        if (!resultAt(positions[i]).equals(resultAt(positions[i] - 1))) {
+          return positions[i];
+        }
+      }
+      return since;
+    }
+
     long nextAfter(long position, long otherwise) {
       List<Known> result = resultAt(position);
       for (int i = countThrough(positions, position);

@@ -128,6 +128,14 @@ final class Truth {
     return changes(id).nextAfter(position, endedBy(id));
   }
 
+  /** Whether its last change by a position was of a kind after which it may wait for the store. */
+  boolean mayWaitAt(String id, long position) {
+    long last = changes(id).lastThrough(position);
+    return last == since(id)
+        ? subscribe(id).existing()
+        : result(id, last - 1).stream().anyMatch(post -> post.until() == last);
+  }
+
   Known known(ClientWrite.Post post, long position) {
     return new Known(post, position, removedAt.getOrDefault(position, TrueResults.NEVER));
   }
