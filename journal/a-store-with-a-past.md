@@ -29,5 +29,9 @@ They are now asked again alone, and awaited for a second (`soItDoesIfTheirQuesti
 **What it costs.** One more question to every shard for each 16 ticks that a watched result waits, and two for each result that is short at a round of changes. A matcher has at most four calls of 32 open, and four of one.
 A result that is whole again waits for its open recall, for at most 1.3 s. Store nodes take up to a fifteenth more of their heap, and segments keep the postings of the last two minutes' removed posts. None of that was timed.
 
-**What is left.** If the store is too slow to answer within about a second, or over 4,096 of a matcher's results wait (for the changes), `progress` waits until that is over, and the gateway is not healthy.
+**What testers found.** The first version refused an answer only while its overdue post was unswept. Asked again after the sweep, it named that post, and a notifier alerted. Such a past is now never told.
+The probe of a store that was down named no position, so one that was only behind passed it, and every page waited again. And in the fault tests, store nodes fell far behind, which recalls may have fed.
+So a matcher now recalls nothing while its fills are late.
+
+**What is left.** While any of a matcher's results has waited for over 1 s, waits that overlap still stop `progress`, a first delta repeats its matches, and the gateway is not healthy.
 Positions never go back, so the only other course would be to hold every other change for as long.

@@ -27,9 +27,4 @@ public interface Hindsight {
   default boolean isPrompt() {
     return true;
   }
-
-  /** Whether too many results wait for fills to ask about them all. */
-  default boolean hasBacklog() {
-    return false;
-  }
 }

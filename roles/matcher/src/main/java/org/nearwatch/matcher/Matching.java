@@ -144,7 +144,7 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     lastCopies = new LastCopies(env, logs, self, storage, copies, changed);
     delivery =
         new DeliveryServer(
-            env, borrower, new StorePast(loop, store, refills::hasBacklog), room.heap().requests());
+            env, borrower, new StorePast(loop, store, refills::areLate), room.heap().requests());
     room.countRequests(delivery::requests);
     changes =
         new ChangeServer(

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.storage.PastAnswer;
 import org.nearwatch.storage.PastQuestion;
 import org.nearwatch.storage.Question;
 import org.nearwatch.storage.StoreProtocol.Pace;
@@ -22,12 +23,13 @@ final class Questions {
   final Pace pace;
   final UnsweptMatches unswept = new UnsweptMatches();
 
-  final boolean areOfThePast;
+  private final boolean areOfThePast;
 
   private final ArrayDeque<Function<View, Inquiry>> left = new ArrayDeque<>();
   private final WireWriter answers = new WireWriter();
   private @Nullable Contents searched;
   private @Nullable Inquiry inquiry;
+  private int answered;
   private long beganAt = Long.MAX_VALUE;
 
   private Questions(Pace pace, boolean areOfThePast) {
@@ -85,7 +87,20 @@ final class Questions {
       }
       matches.forEach(unswept::add);
       left.removeFirst();
+      answered++;
       inquiry = null;
+    }
+  }
+
+  /** On the loop: looks for posts that should have left. A past that has one is not told. */
+  void review(Contents contents, long overdueMillis) throws IOException {
+    if (!areOfThePast) {
+      unswept.review(contents, overdueMillis);
+    } else if (unswept.hadAnyExpired(contents, overdueMillis)) {
+      answers.clear();
+      for (int i = 0; i < answered; i++) {
+        PastAnswer.FORGOTTEN.write(answers.bool(true));
+      }
     }
   }
 

@@ -158,11 +158,9 @@ final class StoreServer implements LinkHandler {
     ShardCopy copy = copyFor(ask);
     if (copy == null
         || !copy.has(questions::searches)
-        || !copy.read(contents -> questions.unswept.review(contents, overdueMillis.getAsLong()))) {
+        || !copy.read(contents -> questions.review(contents, overdueMillis.getAsLong()))) {
       refuse(ask);
-    } else if (questions.unswept.areAny() && questions.areOfThePast) {
-      // No sweep can take a post out of the past.
-      refuse(ask);
+
     } else if (questions.unswept.areAny()) {
       awaitingSweep.put(ask, questions);
       ask.link().send(Word.WORKING.on(ask.number()));

@@ -36,6 +36,16 @@ final class UnsweptMatches {
     }
   }
 
+  /** Whether any had expired by then, swept since or not. No sweep takes a post out of the past. */
+  boolean hadAnyExpired(Contents contents, long overdueMillis) throws IOException {
+    for (long position : unread) {
+      if (contents.expiryOf(position) <= overdueMillis) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** As of the last review. */
   boolean areAny() {
     return awaitedMillis != NONE;

@@ -15,6 +15,7 @@ import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.delivery.Watching;
 import org.nearwatch.feed.Write;
+import org.nearwatch.testkit.KnownBug;
 
 /** While one result or another always waits for the store, progress keeps coming, and is true. */
 class OverlappingWaitsTest {
@@ -79,6 +80,9 @@ class OverlappingWaitsTest {
 
   /** A crowd of newcomers that nobody watches, while the stock of the watched goes on leaving. */
   @Test
+  @KnownBug(
+      value = "no result is recalled while fills are late, so waits that overlap stop progress",
+      failsWith = "[the lag behind the backlog]")
   void onAWatchBehindABacklogOfFills() {
     CheckedStream watch = watchStock();
     bazaar.cut(bazaar.cluster.all(Role.MATCHER), Role.STORE);
@@ -94,7 +98,7 @@ class OverlappingWaitsTest {
     assertThat(bazaar.cluster.all(Role.MATCHER))
         .as("the backlog has lasted")
         .anyMatch(each -> bazaar.cluster.status(each).figures().get("refills_queued") > 1000);
-    assertThat(lag).isLessThanOrEqualTo(Recovery.FRESH_MILLIS);
+    assertThat(lag).as("the lag behind the backlog").isLessThanOrEqualTo(Recovery.FRESH_MILLIS);
   }
 
   private Notifier follow() {

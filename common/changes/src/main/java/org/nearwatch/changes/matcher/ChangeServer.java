@@ -232,7 +232,7 @@ public final class ChangeServer {
   }
 
   private PageSearch.Recalling recalling(PageQuestion question) {
-    if (!hindsight.isPrompt() || hindsight.hasBacklog()) {
+    if (!hindsight.isPrompt()) {
       return PageSearch.Recalling.NONE;
     }
     // A progress of 0.4.0 may have passed over a short result, which its reader then lacks.

@@ -28,6 +28,8 @@ public final class RefillWiring {
   /** Null unless the cluster has a store. */
   private @Nullable Refiller refiller;
 
+  private boolean areLate;
+
   public RefillWiring(
       Env env,
       List<Address> logs,
@@ -52,8 +54,9 @@ public final class RefillWiring {
     return refiller != null;
   }
 
-  public boolean hasBacklog() {
-    return refiller != null && refiller.hasBacklog();
+  /** As of the last review, whether the fills need all of the store. */
+  public boolean areLate() {
+    return areLate;
   }
 
   public void begin(List<Copy> running) {
@@ -84,6 +87,7 @@ public final class RefillWiring {
   public void review() {
     if (refiller != null) {
       refiller.review();
+      areLate = refiller.isLate() || refiller.hasBacklog();
       stock.review();
     }
   }

@@ -156,14 +156,25 @@ public final class Refiller {
     return wanting.stream().mapToLong(Needs::shortCount).sum() > MOST_WRITING;
   }
 
+  /** Whether some result has waited for its fill for over a second. */
+  public boolean isLate() {
+    return longestWaitMillis() >= LATE_MILLIS;
+  }
+
+  private long longestWaitMillis() {
+    return wanting.stream()
+        .mapToLong(needs -> needs.longestWaitMillis(loop.nowMillis()))
+        .max()
+        .orElse(0);
+  }
+
   /** The heap that the waiting wants take. */
   public long bytes() {
     return wanting.stream().mapToLong(Needs::bytes).sum();
   }
 
   public void report(NodeStatus.Builder status) {
-    long now = loop.nowMillis();
-    long longest = wanting.stream().mapToLong(each -> each.longestWaitMillis(now)).max().orElse(0);
+    long longest = longestWaitMillis();
     long waiting = wanting.stream().mapToLong(Needs::shortCount).sum();
     status
         .figure("widens_total", widens)

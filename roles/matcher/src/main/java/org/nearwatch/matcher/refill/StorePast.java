@@ -2,6 +2,8 @@ package org.nearwatch.matcher.refill;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -53,7 +55,7 @@ public final class StorePast implements Hindsight {
 
   private final Loop loop;
   private final StoreClient store;
-  private final BooleanSupplier backlog;
+  private final BooleanSupplier fillsAreLate;
   private final SequencedMap<Subject, Asked> queued = new LinkedHashMap<>();
 
   /** Those that the store has passed over, and those of them that it is being asked alone. */
@@ -63,10 +65,10 @@ public final class StorePast implements Hindsight {
   private int calls;
   private boolean isDown;
 
-  public StorePast(Loop loop, StoreClient store, BooleanSupplier backlog) {
+  public StorePast(Loop loop, StoreClient store, BooleanSupplier fillsAreLate) {
     this.loop = loop;
     this.store = store;
-    this.backlog = backlog;
+    this.fillsAreLate = fillsAreLate;
   }
 
   @Override
@@ -84,19 +86,19 @@ public final class StorePast implements Hindsight {
 
   @Override
   public boolean isPrompt() {
-    return !isDown
+    return mayAsk()
         && queued.size() < MOST_QUEUED
         && (queued.isEmpty()
             || loop.nowMillis() - queued.firstEntry().getValue().atMillis() < PROMPT_MILLIS);
   }
 
-  @Override
-  public boolean hasBacklog() {
-    return backlog.getAsBoolean();
+  /** Only fills end a wait, so while they are late the store is left to them. */
+  private boolean mayAsk() {
+    return !isDown && !fillsAreLate.getAsBoolean();
   }
 
   private void advance() {
-    while (isDown && !queued.isEmpty()) {
+    while (!mayAsk() && !queued.isEmpty()) {
       queued.pollFirstEntry().getValue().answer(null);
     }
     while (calls < MOST_CALLS && !queued.isEmpty()) {
@@ -133,7 +135,10 @@ public final class StorePast implements Hindsight {
           public void onUnavailable(int shard) {
             isDown = true;
             if (--calls == 0) {
-              call(List.of(), List.of());
+              // A store that is behind must fail the probe too.
+              call(
+                  List.of(Collections.max(questions, Comparator.comparingLong(PastQuestion::to))),
+                  List.of());
             }
             waiting.forEach(each -> each.answer(null));
             advance();
@@ -144,7 +149,7 @@ public final class StorePast implements Hindsight {
   private void putOff(Asked asked) {
     boolean isStuck =
         !alone.isEmpty() && loop.nowMillis() - alone.getFirst().atMillis() > COSTLY_MILLIS;
-    if (isStuck) {
+    if (isStuck || !mayAsk()) {
       asked.answer(null);
     } else {
       costly.add(asked);
@@ -155,7 +160,7 @@ public final class StorePast implements Hindsight {
 
   private void askAlone() {
     costly.removeIf(asked -> asked.askers().isEmpty());
-    while (alone.size() < MOST_CALLS && !costly.isEmpty()) {
+    while (mayAsk() && alone.size() < MOST_CALLS && !costly.isEmpty()) {
       Asked asked = costly.removeFirst();
       alone.add(asked);
       store.past(
