@@ -23,3 +23,6 @@ After a restore, a task first commits that it has no tenure, and then claims one
 **Cost.** One more call for each claim. Two connectors of one topic name that should both run need `nearwatch.source`.
 
 **Left.** The log forgets a tenure in a restore or a forced recovery, or after claims of 32,768 other sources. If an old connector still runs then, either may win, and the other fails and says so.
+
+**A tester of the fix** showed that a connector with no tenure counts as the newest, however old it is. One whose gateway was down from its start took over from its successor, and replayed 2,000 sold listings.
+That is open, and no fix was tried (`aConnectorThatStallsFromItsStartYieldsToItsSuccessor`). Its first commit could record when it began.

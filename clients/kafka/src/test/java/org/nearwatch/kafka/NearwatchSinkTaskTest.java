@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.kafka.common.record.TimestampType.LOG_APPEND_TIME;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpExchange;
@@ -248,6 +249,21 @@ class NearwatchSinkTaskTest {
       task.put(records("good"));
     }
     assertThat(sent).hasSize(3);
+  }
+
+  @Test
+  @KnownBug(
+      value = "a connector that has never reached the cluster counts as the newest",
+      failsWith = "[texts sent]")
+  void aConnectorThatStallsFromItsStartYieldsToItsSuccessor() {
+    worker.commitFailure = new CommitFailedException();
+    List<SinkRecord> old = records("old");
+    mustBeRepeated(old);
+    putWithAnotherConnector("new");
+    worker.commitFailure = null;
+    Throwable refusal = catchThrowable(() -> task.put(old));
+    assertThat(sent("text")).as("texts sent").containsExactly("new");
+    assertThat(refusal).hasMessageContaining("a newer connector");
   }
 
   @Test
