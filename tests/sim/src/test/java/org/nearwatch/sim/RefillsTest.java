@@ -256,9 +256,6 @@ class RefillsTest {
 
   /** The fills are held back until the subscribes' own records have left the bills. */
   @Test
-  @KnownBug(
-      value = "no node bills a fill to the subscribe that needed it",
-      failsWith = "[subscribes in the bills]")
   void fillsAreBilledToTheirSubscribes() {
     Bazaar bazaar = new Bazaar();
     bazaar.write(each(1, 4, Bazaar::lamp));

@@ -12,6 +12,15 @@ import org.nearwatch.core.wire.WireWriter;
  * @param positions in order, with repeats; each stands for an equal part of the busy time
  */
 public record Bill(long number, int millis, int busyMicros, long[] positions) {
+  /** One that covers no time, and so charges nothing. Its sample is of work that is overdue. */
+  static Bill ofArrears(long[] positions) {
+    return new Bill(0, 0, 0, positions);
+  }
+
+  boolean isOfArrears() {
+    return millis == 0;
+  }
+
   void write(WireWriter out) {
     out.varint(number).varint(millis).varint(busyMicros).varint(positions.length);
     long last = 0;

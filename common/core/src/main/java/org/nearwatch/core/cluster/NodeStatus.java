@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.wire.FormatLevel;
@@ -33,7 +34,7 @@ import org.nearwatch.core.wire.WireWriter;
  * @param shards the copies that a store node has, or is to have
  * @param unanswered the addresses that it has been calling in vain for some seconds
  * @param troubles what it knows to be wrong with itself; any makes the cluster unhealthy
- * @param bills the last two of a router, a matcher or a store node, the newer last
+ * @param bills the last two of a router, a matcher or a store node, the newer last, after any {@link #arrears}
  * @param writer the one caller who has lately written through a gateway, {@link #NO_WRITER} or
  *     {@link #SEVERAL_WRITERS}
  * @param figures numbers for operators; the names of running totals end in {@code _total}
@@ -69,6 +70,14 @@ public record NodeStatus(
   /** Whether it could do another's work. One that only refuses subscribes still does the rest. */
   public boolean canStandIn() {
     return ready && troubles.stream().allMatch(each -> each.harm() == Trouble.Harm.NO_SUBSCRIBES);
+  }
+
+  /**
+   * A sample of the results that wait for the store, while a matcher needs more fills than it gets.
+   * Each is the position of the subscribe that needs its first one, or 0 for any other cause.
+   */
+  public long[] arrears() {
+    return !bills.isEmpty() && bills.getFirst().isOfArrears() ? bills.getFirst().positions() : new long[0];
   }
 
   public boolean says(Signal signal) {
@@ -284,6 +293,12 @@ public record NodeStatus(
 
     public Builder bills(List<Bill> value) {
       bills = value;
+      return this;
+    }
+
+    /** See {@link NodeStatus#arrears}. They must be sorted, and be given after the bills. */
+    public Builder arrears(long[] positions) {
+      bills = Stream.concat(Stream.of(Bill.ofArrears(positions)), bills.stream()).toList();
       return this;
     }
 

@@ -36,6 +36,8 @@ public enum Signal {
   /** How many it keeps only for other matchers to fetch. */
   COPIES_LENDING,
   ROUTE_LAG_MILLIS,
+  /** 1 while a gateway holds back posts that come no faster than they used to. */
+  POSTS_CROWDED_OUT,
   /**
    * The heap that a matcher or a router can still give to subscriptions; negative if it has too
    * many.

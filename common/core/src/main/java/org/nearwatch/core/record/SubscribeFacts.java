@@ -97,6 +97,10 @@ public record SubscribeFacts(
     return Records.hasFacts(data, at) ? data[Records.factsFrom(data, at) + SPARES] : 0;
   }
 
+  public static boolean existing(byte[] data, int at) {
+    return Records.hasFacts(data, at) && (data[Records.factsFrom(data, at)] & EXISTING) != 0;
+  }
+
   static int keywords(byte[] data, int at) {
     return data[Records.factsFrom(data, at) + KEYWORDS];
   }

@@ -34,6 +34,12 @@ final class Account {
   /** That of what it has lately sent, fading. */
   double sent;
 
+  /** The part of that which went whole and at once. */
+  double sentFreely;
+
+  /** The most that this part has been, fading slowly. */
+  double usuallySent;
+
   int unmatchedPieces;
   long unansweredBytes;
   long seenAtMillis;
@@ -68,6 +74,7 @@ final class Account {
 
   /** Takes the estimate of a piece that is sent, or less that of one that is matched. */
   void owe(double estimateMillis, int pieces) {
+    sent += Math.max(0, estimateMillis);
     unmatchedPieces += pieces;
     unmatched = unmatchedPieces == 0 ? 0 : unmatched + estimateMillis;
     if (pool != null) {
@@ -184,7 +191,12 @@ final class Account {
     }
   }
 
-  void review(long nowMillis) {
+  /** Notes that some time has passed. */
+  void age(double millis, long nowMillis) {
+    usuallySent = Math.max(sentFreely, usuallySent * ShareLedger.FORGET_MILLIS / (ShareLedger.FORGET_MILLIS + millis));
+    double kept = ShareLedger.RATE_MEMORY_MILLIS / (ShareLedger.RATE_MEMORY_MILLIS + millis);
+    sent *= kept;
+    sentFreely *= kept;
     setGreedy(isGreedy && nowMillis < greedyUntilMillis);
   }
 

@@ -40,6 +40,12 @@ final class Allowance {
   /** Writes beyond the usual rate may cost many times their price, until their bill comes. */
   private static final double MOST_GROWTH = 1.5;
 
+  /** Bills and prices may be wrong or missing. No more is let in than takes this long to match. */
+  private static final double LONGEST_QUEUE_MILLIS = 10_000;
+
+  /** That limit while most groups are late. It is well within the time that a read may wait. */
+  private static final double LONGEST_COMMON_QUEUE_MILLIS = 3000;
+
   /** So one large batch is stored whole, also by a cluster that has just started. */
   private static final double LONGEST_FINISH_MILLIS = 10_000;
 
@@ -63,6 +69,11 @@ final class Allowance {
 
   /** How many unmatched writes this gateway may have, whatever they seem to cost. */
   private double mostWrites;
+
+  /** The same, unless it is to finish a lone batch. */
+  private double promptWrites;
+
+  private long overloadMillis;
 
   Allowance(ShareLedger ledger, WriterCount writers) {
     this.writers = writers;
@@ -108,9 +119,13 @@ final class Allowance {
         Math.clamp(
             (double) ledger.queuedWrites() / (double) Math.max(1, queue.length()), LEAST_PART, 1);
     // A queue that will take much less than its oldest write has waited is left from a fault.
-    mostWrites = part * queue.mostPositions(SURE_SHARE_ALONE * lagMillis);
+    double leftOver = SURE_SHARE_ALONE * lagMillis;
+    boolean mostAreLate = queue.isFull() && headway.medianGroupMillis() > LONGEST_WAY_MILLIS;
+    overloadMillis = mostAreLate && queueMillis(queue.length()) > leftOver ? headway.medianGroupMillis() : 0;
+    mostWrites = part * queue.mostPositions(Math.max(leftOver, LONGEST_QUEUE_MILLIS));
+    promptWrites = mostAreLate ? part * queue.mostPositions(Math.max(leftOver, LONGEST_COMMON_QUEUE_MILLIS)) : mostWrites;
     if (queue.isFull()) {
-      budget = Math.min(budget, mostWrites * ledger.millisEach());
+      budget = Math.min(budget, promptWrites * ledger.millisEach());
     }
     trustMillis =
         FIRST_TRUST_MILLIS
@@ -176,16 +191,31 @@ final class Allowance {
 
   /** Whether the feed's queue has room for so many more of this gateway's writes. */
   boolean queueTakes(int writes) {
-    return (double) (ledger.owedWrites() + writes) <= mostWrites;
+    return (double) (ledger.owedWrites() + writes) <= promptWrites;
+  }
+
+  /** How far most groups are behind, if that is for want of time and not after a fault, or 0. */
+  long overloadMillis() {
+    return overloadMillis;
+  }
+
+  /** If not, a request is slow for another reason, such as its size or the log. */
+  boolean isTight() {
+    return ledger.debt() > budget / 2;
+  }
+
+  /** Whether a caller's writer sends about as much as it used to without having to wait. */
+  boolean isUsual(Account account) {
+    return account.writer().sent < MOST_GROWTH * account.writer().usuallySent;
   }
 
   /** By how much so many writes would lengthen that queue. */
-  double queueMillis(int writes) {
-    return writes * queue.millisEach();
+  double queueMillis(long writes) {
+    return (double) writes * queue.millisEach();
   }
 
   /** Whether a batch that has begun and can wait no longer may end, if that takes so long. */
-  boolean mayFinish(double millis) {
-    return hasOneWriter() && ledger.debt() + millis <= LONGEST_FINISH_MILLIS;
+  boolean mayFinish(int writes, double millis) {
+    return hasOneWriter() && (double) (ledger.owedWrites() + writes) <= mostWrites && ledger.debt() + millis <= LONGEST_FINISH_MILLIS;
   }
 }

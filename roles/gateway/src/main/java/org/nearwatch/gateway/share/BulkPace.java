@@ -16,7 +16,7 @@ final class BulkPace {
   private static final int LARGEST_SURGE = 400_000;
 
   /** Somewhat more than the churn of 40 million subscriptions. */
-  private static final int CHURN_A_MILLI = 3;
+  static final int CHURN_A_MILLI = 3;
 
   private record Mark(long atMillis, long sent) {}
 

@@ -14,7 +14,7 @@ final class Estimate {
 
   private Estimate() {}
 
-  static boolean isRemoval(Write write) {
+  private static boolean isRemoval(Write write) {
     byte kind = Records.kind(write.subject(), 0);
     return kind != Records.POST && kind != Records.SUBSCRIBE;
   }

@@ -3,6 +3,8 @@ package org.nearwatch.gateway.share;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,8 +14,10 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Roster;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.feed.Edit;
@@ -45,9 +49,6 @@ public final class FairShare {
   /** The log sends no bills. One caller may fill half of what a gateway has under way to it. */
   private static final int UNANSWERED_BYTES = 2 << 20;
 
-  /** So a caller's small request passes its bulk load, and a large one is not passed for ever. */
-  private static final double MILLIS_BEHIND_FOR_A_WRITE = 1;
-
   private static final Outcome UNKNOWN = new Outcome(Status.UNKNOWN, 0, null);
   private static final Outcome OVER_SHARE = new Outcome(Status.OVER_SHARE, 0, null);
 
@@ -62,33 +63,9 @@ public final class FairShare {
    * @param end the feed's last position
    * @param matched the position that every group and every shard has worked through
    * @param slowestCopyMillis the greatest lag of any copy in service
+   * @param medianGroupMillis the lag of the median group, by its best copy
    */
-  public record Headway(long end, long matched, long slowestCopyMillis) {}
-
-  private record Request(
-      Account account,
-      WriterCount.Writer writer,
-      List<Write> writes,
-      int subscribes,
-      long beganMillis,
-      BooleanSupplier isAwaited,
-      Log log,
-      Consumer<List<Outcome>> done,
-      List<Outcome> outcomes) {
-    double turn() {
-      return beganMillis + MILLIS_BEHIND_FOR_A_WRITE * writes.size();
-    }
-
-    /** What its writes cost, from one of them on. */
-    double millisFrom(int first) {
-      return account.price() * writes.stream().skip(first).mapToDouble(Estimate::millis).sum();
-    }
-
-    void end(Outcome ofTheRest) {
-      outcomes.addAll(Collections.nCopies(writes.size() - outcomes.size(), ofTheRest));
-      done.accept(outcomes);
-    }
-  }
+  public record Headway(long end, long matched, long slowestCopyMillis, long medianGroupMillis) {}
 
   private final Loop loop;
   private final Supplier<Headway> headway;
@@ -97,9 +74,13 @@ public final class FairShare {
   private final Allowance allowance;
   private final WriterCount writers = new WriterCount();
   private final BulkPace bulk;
+  private final SubscribePace pace;
 
   /** Bounded by the server's room for requests. */
-  private final Map<Account, Queue<Request>> waiting = new LinkedHashMap<>();
+  private final Map<Account, Queue<Submission>> waiting = new LinkedHashMap<>();
+
+  /** Those of them who wait for their {@link SubscribePace}, and so want little of the budget. */
+  private final Set<Account> paced = new HashSet<>();
 
   private boolean reviewIsDue;
   private long reviewedAtMillis;
@@ -116,13 +97,13 @@ public final class FairShare {
     this.mayBeAbandoned = mayBeAbandoned;
     ledger = new ShareLedger(loop.nowMillis());
     allowance = new Allowance(ledger, writers);
+    pace = new SubscribePace(loop.nowMillis());
     bulk = new BulkPace(loop.nowMillis());
     reviewedAtMillis = loop.nowMillis() - REVIEW_MILLIS;
   }
 
   /**
-   * Sends writes in their order, and gives an outcome for each. Removals that come alone never
-   * wait, since they take work away.
+   * Sends writes in their order, and gives an outcome for each.
    *
    * @param isAwaited says false once nobody waits for the outcomes
    */
@@ -133,16 +114,18 @@ public final class FairShare {
       BooleanSupplier isAwaited,
       Log log,
       Consumer<List<Outcome>> done) {
-    if (writes.stream().allMatch(Estimate::isRemoval)) {
+    Purpose purpose = Purpose.of(writes);
+    if (purpose == Purpose.FREE) {
       log.append(writes, done);
       return;
     }
     WriterCount.Writer writer = WriterCount.of(payer, writes);
-    Account account = ledger.accountOf(payer, writer, loop.nowMillis());
+    Account account = ledger.accountOf(payer, writer, purpose, loop.nowMillis());
     offer(
-        new Request(
+        new Submission(
             account,
             writer,
+            purpose,
             writes,
             Write.count(writes, Records.SUBSCRIBE),
             beganMillis,
@@ -155,6 +138,7 @@ public final class FairShare {
   /** To be called a few times a second. */
   public void read(Roster roster) {
     allowance.read(roster);
+    pace.read(roster);
     ledger.reprice(loop.nowMillis());
     review();
   }
@@ -166,6 +150,7 @@ public final class FairShare {
     ledger.advance(now.matched(), allowance.aimMillis(), reviewedAtMillis);
     allowance.review(now, reviewedAtMillis);
     bulk.review(now.slowestCopyMillis(), reviewedAtMillis);
+    pace.review(allowance.overloadMillis(), reviewedAtMillis);
     if (!waiting.isEmpty()) {
       serveWaiting();
     }
@@ -179,19 +164,23 @@ public final class FairShare {
   public void report(NodeStatus.Builder status) {
     status
         .writer(writers.here(loop.nowMillis()))
+        .figure(Signal.POSTS_CROWDED_OUT, pace.isCrowded() ? 1 : 0)
         .figure("callers_waiting", waiting.size())
         .figure("requests_held_total", held)
         .figure("unmatched_work_millis", Math.round(ledger.debt()));
   }
 
-  private void offer(Request request) {
+  private void offer(Submission request) {
     Account account = request.account();
     writers.note(
         account.isGreedy() ? request.writer().greedy() : request.writer(), loop.nowMillis());
     if (loop.nowMillis() - reviewedAtMillis >= REVIEW_MILLIS) {
       review();
     }
-    double room = waiting.containsKey(account) ? 0 : room(request, waiting.size() + 1);
+    if (!request.outcomes().isEmpty()) {
+      noteCrowding(request);
+    }
+    double room = waiting.containsKey(lineOf(account)) ? 0 : room(request, waiting.size() - paced.size() + 1);
     if (room > 0) {
       sendPiece(request, room);
       return;
@@ -199,14 +188,19 @@ public final class FairShare {
     held++;
     waiting
         .computeIfAbsent(
-            account, _ -> new PriorityQueue<>(Comparator.comparingDouble(Request::turn)))
+            lineOf(account), _ -> new PriorityQueue<>(Comparator.comparingDouble(Submission::turn)))
         .add(request);
     reviewSoon();
   }
 
-  private double room(Request request, int rivals) {
+  /** A pool with its usual load has no culprit, and its requests are best taken in turn. */
+  private Account lineOf(Account account) {
+    return allowance.isUsual(account) && !account.isGreedy() ? account.writer() : account;
+  }
+
+  private double room(Submission request, int rivals) {
     Account account = request.account();
-    if (account.unansweredBytes >= UNANSWERED_BYTES || bulk.holds(request.subscribes())) {
+    if (account.unansweredBytes >= UNANSWERED_BYTES || bulk.holds(request.subscribes()) || pace.room(account, request.rest().subList(0, 1)) == 0) {
       return 0;
     }
     double room = allowance.room(account, rivals);
@@ -227,42 +221,56 @@ public final class FairShare {
   }
 
   private void serveWaiting() {
-    List<Map.Entry<Account, Queue<Request>>> callers = new ArrayList<>(waiting.entrySet());
+    List<Map.Entry<Account, Queue<Submission>>> callers = new ArrayList<>(waiting.entrySet());
     callers.sort(Comparator.comparingDouble(each -> each.getKey().debt()));
-    List<Request> overdue = new ArrayList<>();
-    int rivals = callers.size();
-    for (Map.Entry<Account, Queue<Request>> caller : callers) {
-      Queue<Request> requests = caller.getValue();
+    List<Submission> overdue = new ArrayList<>();
+    paced.clear();
+    callers.stream().filter(each -> isPaced(each.getValue().element())).forEach(each -> paced.add(each.getKey()));
+    int rivals = callers.size() - paced.size();
+    for (Map.Entry<Account, Queue<Submission>> caller : callers) {
+      Queue<Submission> requests = caller.getValue();
       requests.removeIf(request -> isOverdue(request) && overdue.add(request));
-      if (requests.stream().anyMatch(this::showsGreed)) {
-        caller.getKey().markGreedy(loop.nowMillis());
+      requests.stream().filter(this::showsGreed).forEach(each -> each.account().markGreedy(loop.nowMillis()));
+      while (!requests.isEmpty() && room(requests.element(), Math.max(1, rivals)) > 0) {
+        Submission next = requests.remove();
+        sendPiece(next, room(next, Math.max(1, rivals)));
       }
-      while (!requests.isEmpty() && room(requests.element(), rivals) > 0) {
-        Request next = requests.remove();
-        sendPiece(next, room(next, rivals));
-      }
-      rivals--;
+      requests.stream().limit(1).forEach(this::noteCrowding);
+      rivals -= paced.contains(caller.getKey()) ? 0 : 1;
     }
     waiting.values().removeIf(Queue::isEmpty);
+    paced.retainAll(waiting.keySet());
     overdue.forEach(this::settle);
     reviewSoon();
   }
 
-  private boolean showsGreed(Request held) {
-    return loop.nowMillis() - held.beganMillis() >= GREEDY_MILLIS
+  private boolean isPaced(Submission request) {
+    return pace.room(request.account(), request.rest()) < request.rest().size();
+  }
+
+  private void noteCrowding(Submission held) {
+    if (held.purpose() == Purpose.POSTING
+        && loop.nowMillis() - held.beganMillis() >= SubscribePace.CROWDED_MILLIS
+        && allowance.isUsual(held.account()) && allowance.isTight()) {
+      pace.onCrowded();
+    }
+  }
+
+  private boolean showsGreed(Submission held) {
+    return (loop.nowMillis() - held.beganMillis() >= GREEDY_MILLIS && !allowance.isUsual(held.account()))
         || (held.account().goesFirst() && allowance.isLarge(held.millisFrom(0)));
   }
 
-  private boolean isOverdue(Request request) {
+  private boolean isOverdue(Submission request) {
     return loop.nowMillis() - request.beganMillis() >= PATIENCE_MILLIS || isAbandoned(request);
   }
 
-  private boolean isAbandoned(Request request) {
+  private boolean isAbandoned(Submission request) {
     return !request.isAwaited().getAsBoolean()
         || mayBeAbandoned.test(loop.nowMillis() - request.beganMillis());
   }
 
-  private void settle(Request request) {
+  private void settle(Submission request) {
     if (isAbandoned(request)) {
       request.end(UNKNOWN);
     } else if (mayFinish(request) && request.account().unansweredBytes < UNANSWERED_BYTES) {
@@ -272,34 +280,41 @@ public final class FairShare {
     }
   }
 
-  private boolean mayFinish(Request request) {
-    int rest = request.writes().size() - request.outcomes().size();
-    double millis = request.millisFrom(request.outcomes().size());
-    if (!allowance.queueTakes(rest)) {
-      return request
-          .account()
-          .takeOverdraft(Math.max(millis, allowance.queueMillis(rest)), loop.nowMillis());
+  private boolean mayFinish(Submission request) {
+    int rest = request.rest().size();
+    if (isPaced(request)) {
+      return false;
     }
-    return allowance.hasIdleTime(request.account(), millis)
-        || (!request.outcomes().isEmpty() && waiting.isEmpty() && allowance.mayFinish(millis))
-        || request.account().takeOverdraft(millis, loop.nowMillis());
+    double millis = request.millisFrom(request.outcomes().size());
+    if (!request.outcomes().isEmpty() && waiting.isEmpty() && allowance.mayFinish(rest, millis)) {
+      return true;
+    }
+    Account account = request.account();
+    return allowance.queueTakes(rest)
+        ? allowance.hasIdleTime(account, millis) || account.takeOverdraft(millis, loop.nowMillis())
+        : account.takeOverdraft(Math.max(millis, allowance.queueMillis(rest)), loop.nowMillis());
   }
 
   /** At least one write goes, whatever it costs. */
-  private void sendPiece(Request request, double roomMillis) {
+  private void sendPiece(Submission request, double roomMillis) {
     List<Write> writes = request.writes();
     int from = request.outcomes().size();
     int to = from;
     int bytes = 0;
     double estimate = 0;
     double most = roomMillis / request.account().price();
-    while (to < writes.size()
+    int limit = from + pace.room(request.account(), request.rest());
+    while (to < limit
         && (to == from || estimate + Estimate.millis(writes.get(to)) <= most)
         && bytes < PIECE_BYTES) {
       bytes += writes.get(to).subject().length;
       estimate += Estimate.millis(writes.get(to++));
     }
     bulk.send(Write.count(writes.subList(from, to), Records.SUBSCRIBE));
+    pace.send(request.account(), writes.subList(from, to));
+    if (to - from == writes.size() && !waiting.containsKey(lineOf(request.account()))) {
+      request.account().writer().sentFreely += estimate;
+    }
     ShareLedger.Piece piece =
         ledger.send(request.account(), to - from, estimate, bytes, loop.nowMillis());
     request
@@ -307,7 +322,7 @@ public final class FairShare {
         .append(writes.subList(from, to), outcomes -> onAnswered(request, piece, outcomes));
   }
 
-  private void onAnswered(Request request, ShareLedger.Piece piece, List<Outcome> outcomes) {
+  private void onAnswered(Submission request, ShareLedger.Piece piece, List<Outcome> outcomes) {
     long first = 0;
     long last = 0;
     for (Outcome outcome : outcomes) {
@@ -317,7 +332,9 @@ public final class FairShare {
       }
     }
     ledger.answered(piece, first, last);
-    if (last == 0 && outcomes.getLast().isInFeed()) {
+    if (last > 0) {
+      pace.stored(request.account(), request.rest().subList(0, outcomes.size()), first, last);
+    } else if (outcomes.getLast().isInFeed()) {
       request.account().onMatched(piece.estimate, allowance.aimMillis(), loop.nowMillis());
     }
     request.outcomes().addAll(outcomes);

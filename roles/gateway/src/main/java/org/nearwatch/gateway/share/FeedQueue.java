@@ -10,9 +10,6 @@ final class FeedQueue {
   /** A longer wait, while writes are being matched, shows that some node has no time to spare. */
   static final long LONGEST_WAY_MILLIS = 500;
 
-  /** No more is let in than takes this long to match. */
-  private static final double LONGEST_MILLIS = 10_000;
-
   private static final long TIMED_MILLIS = 2000;
 
   private record Mark(long atMillis, long position) {}
@@ -86,11 +83,11 @@ final class FeedQueue {
    * How many positions it may have. A fault is no reason to refuse writes, so one that has stopped
    * dead has no limit, and one that was full grows at its last speed.
    *
-   * @param allowedMillis the time that they may take in any case
+   * @param allowedMillis the time that they may take
    */
   double mostPositions(double allowedMillis) {
     return isFull() || restMillis < LONGEST_WAY_MILLIS
-        ? (Math.max(LONGEST_MILLIS, allowedMillis) + (double) restMillis) / millisEach
+        ? (allowedMillis + (double) restMillis) / millisEach
         : Double.POSITIVE_INFINITY;
   }
 }

@@ -17,7 +17,7 @@ final class ShareLedger {
   /** A bill takes a report, a roster and a review to get here. */
   private static final long BILLING_MILLIS = 1500;
 
-  private static final double RATE_MEMORY_MILLIS = 3000;
+  static final double RATE_MEMORY_MILLIS = 3000;
 
   /** How long a quiet caller is remembered. */
   static final long FORGET_MILLIS = 60_000;
@@ -53,14 +53,16 @@ final class ShareLedger {
     }
   }
 
-  private record Caller(Payer payer, WriterCount.Writer writer) {}
+  private record Kind(WriterCount.Writer writer, Purpose purpose) {}
+
+  private record Caller(Payer payer, Kind kind) {}
 
   /** The least lately used first. */
   private final LinkedHashMap<Caller, Account> accounts = new LinkedHashMap<>(16, 0.75f, true);
 
   private final Set<Account> debtors = new LinkedHashSet<>();
   private final Account everyone = new Account(1, null);
-  private final Map<WriterCount.Writer, Account> pools = new LinkedHashMap<>();
+  private final Map<Kind, Account> pools = new LinkedHashMap<>();
   private final LinkedHashSet<Piece> unanswered = new LinkedHashSet<>();
   private final ArrayDeque<Piece> unmatched = new ArrayDeque<>();
   private final ArrayDeque<Piece> unbilled = new ArrayDeque<>();
@@ -87,8 +89,8 @@ final class ShareLedger {
     repricedAtMillis = nowMillis;
   }
 
-  Account accountOf(Payer payer, WriterCount.Writer writer, long nowMillis) {
-    Account account = accounts.computeIfAbsent(new Caller(payer, writer), this::newAccount);
+  Account accountOf(Payer payer, WriterCount.Writer writer, Purpose purpose, long nowMillis) {
+    Account account = accounts.computeIfAbsent(new Caller(payer, new Kind(writer, purpose)), this::newAccount);
     account.seenAtMillis = nowMillis;
     return account;
   }
@@ -97,7 +99,7 @@ final class ShareLedger {
     if (caller.payer().isToken()) {
       return new Account(everyone.price(), null);
     }
-    Account pool = pools.computeIfAbsent(caller.writer(), _ -> new Account(everyone.price(), null));
+    Account pool = pools.computeIfAbsent(caller.kind(), _ -> new Account(everyone.price(), null));
     return new Account(pool.price(), pool);
   }
 
@@ -109,7 +111,6 @@ final class ShareLedger {
     unanswered.add(piece);
     debtors.add(account);
     account.owe(estimate, 1);
-    account.sent += estimate;
     account.unansweredBytes += bytes;
     debt += estimate * account.price();
     recentCost += estimate * account.price();
@@ -222,12 +223,14 @@ final class ShareLedger {
     // While nothing is matched nothing is learnt, and so nothing is forgotten.
     double kept = unbilled.isEmpty() ? 1 : Account.MEMORY_MILLIS / (Account.MEMORY_MILLIS + millis);
     everyone.reprice(1, kept);
-    pools.values().forEach(pool -> pool.reprice(everyone.price(), kept));
+    for (Account pool : pools.values()) {
+      pool.reprice(everyone.price(), kept);
+      pool.age(millis, nowMillis);
+    }
     recentCost = 0;
     for (Account account : accounts.values()) {
       account.reprice(everyone.price(), kept);
-      account.review(nowMillis);
-      account.sent *= RATE_MEMORY_MILLIS / (RATE_MEMORY_MILLIS + millis);
+      account.age(millis, nowMillis);
       recentCost += account.sent * account.price();
     }
     debt = debtors.stream().mapToDouble(Account::debt).sum();

@@ -123,6 +123,7 @@ final class Pipeline {
   private long end;
   private long told;
   private long toldAtMillis;
+  private long toldBestMillis;
   private long toldSlowestMillis;
   private int callers;
 
@@ -131,7 +132,7 @@ final class Pipeline {
       FairShare gateway =
           new FairShare(
               loop,
-              () -> new FairShare.Headway(end, told, toldSlowestMillis),
+              this::headway,
               _ -> gatewaysWerePaused);
       gateways.add(gateway);
       loop.every(50, gateway::review);
@@ -140,6 +141,7 @@ final class Pipeline {
     workOn();
     loop.every(POSITION_MILLIS, this::tell);
     loop.every(LAGS_MILLIS, () -> toldSlowestMillis = copies.getLast().lagMillis());
+    loop.every(LAGS_MILLIS, () -> toldBestMillis = best.lagMillis());
     loop.every(REPORT_MILLIS, this::report);
   }
 
@@ -151,6 +153,10 @@ final class Pipeline {
   Copy slowerCopy(double partOfSpeed) {
     copies.add(new Copy(partOfSpeed));
     return copies.getLast();
+  }
+
+  private FairShare.Headway headway() {
+    return new FairShare.Headway(end, told, toldSlowestMillis, idleMatchers > 0 ? 0 : toldBestMillis);
   }
 
   private void tell() {
@@ -207,6 +213,11 @@ final class Pipeline {
   Poster subscriber(double millisEach) {
     return new Poster(
         new Write(Records.subscribe(0, 0, 1, new byte[20], new byte[0]), null), millisEach);
+  }
+
+  /** One whose withdrawals take the matcher so long. */
+  Poster withdrawer(double millisEach) {
+    return new Poster(Write.draft(new byte[] {1}, null, null, new byte[0]), millisEach);
   }
 
   /** A caller, who takes the gateways in turn. */

@@ -10,7 +10,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.engine.Want;
 
@@ -253,6 +255,17 @@ final class Needs {
       }
     }
     return 0;
+  }
+
+  /** The causes of those that are short, oldest first, as {@link NodeStatus#arrears} has them. */
+  LongStream causes() {
+    return spells.long2ObjectEntrySet().stream()
+        .mapToLong(each -> each.getValue().since() == each.getLongKey() ? each.getLongKey() : 0);
+  }
+
+  /** How many short ones it would ask for now, if it could. */
+  int shortDue() {
+    return Math.min(shortCount(), queue(Urgency.SHORT).due.size() + queue(Urgency.SHORT_AND_WATCHED).due.size());
   }
 
   int shortCount() {

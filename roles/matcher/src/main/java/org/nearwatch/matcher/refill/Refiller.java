@@ -66,6 +66,7 @@ public final class Refiller {
   private final Loop loop;
   private final FeedWriter writer;
   private final StoreClient store;
+  private final Arrears arrears;
   private final SortedMap<Integer, Needs> byGroup = new TreeMap<>();
 
   private final Lane awaited = new Lane(List.of(Urgency.SHORT_AND_WATCHED, Urgency.WATCHED), false);
@@ -91,6 +92,7 @@ public final class Refiller {
     this.loop = loop;
     this.writer = writer;
     this.store = store;
+    arrears = new Arrears(() -> (long) awaited.passedOver.size() + urgent.passedOver.size(), loop.nowMillis());
   }
 
   public void add(int group, Engine engine, Standing standing) {
@@ -186,6 +188,7 @@ public final class Refiller {
         .figure("refills_queued", wanting.stream().mapToLong(Needs::queued).sum())
         .figure("subscriptions_short", waiting)
         .figure("short_wait_millis", longest);
+    arrears.report(status, now);
     if (longest >= LATE_MILLIS) {
       status.trouble(
           Trouble.Harm.LATE,
@@ -320,7 +323,9 @@ public final class Refiller {
       widens += wants.size();
     } else {
       fills += wants.size();
-      shortFills += wants.stream().filter(Want::isShort).count();
+      long ofShort = wants.stream().filter(Want::isShort).count();
+      shortFills += ofShort;
+      arrears.onFilled(ofShort, wanting, loop.nowMillis());
     }
     if (!isRunning(needs)) {
       back.run();

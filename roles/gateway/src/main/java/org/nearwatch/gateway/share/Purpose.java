@@ -1,0 +1,24 @@
+package org.nearwatch.gateway.share;
+
+import java.util.List;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.feed.Write;
+
+/** What a request is for. A caller has an account for each, so its posts pass its own surge. */
+enum Purpose {
+  SUBSCRIBING,
+  POSTING,
+  WITHDRAWING,
+
+  /** Unsubscribes only take work away, and no single withdrawal is worth holding up. */
+  FREE;
+
+  static Purpose of(List<Write> writes) {
+    if (Write.count(writes, Records.SUBSCRIBE) > 0) {
+      return SUBSCRIBING;
+    } else if (Write.count(writes, Records.POST) > 0) {
+      return POSTING;
+    }
+    return Write.count(writes, Records.EDIT) > 1 ? WITHDRAWING : FREE;
+  }
+}

@@ -1,0 +1,125 @@
+package org.nearwatch.gateway.share;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nearwatch.gateway.share.Pipeline.Poster;
+
+/** Subscribes and withdrawals wait for what they cost, and the usual posts do not. */
+class SurgeSharesTest {
+  private enum Callers {
+    TWO_TOKENS,
+    ONE_TOKEN,
+    NO_KEYS,
+    AT_OTHER_GATEWAYS
+  }
+
+  private Pipeline pipeline = new Pipeline(2);
+
+  /** Makes each post dearer by so much for each subscribe of the last two seconds. */
+  private void chargeForNewcomers(Poster posts, Poster subscribes, double millisForEach) {
+    double alone = posts.millisEach;
+    var counts = new ArrayDeque<Long>();
+    pipeline.loop.every(
+        100,
+        () -> {
+          counts.add(subscribes.sent);
+          long before = counts.size() > 20 ? counts.removeFirst() : 0;
+          posts.millisEach = alone + millisForEach * (double) (subscribes.sent - before);
+        });
+  }
+
+  /** The posts take 65% of the matcher, and with all of the surge's newcomers would take 150%. */
+  @ParameterizedTest
+  @EnumSource
+  void aSurgeThatCannotBeMatchedWaitsAndThePostsStayFresh(Callers callers) {
+    Poster posts = pipeline.poster(40, 0.01).steadily(58_000);
+    Poster subscribes = pipeline.subscriber(0.002).steadily(2500);
+    chargeForNewcomers(posts, subscribes, 0.23e-6);
+    switch (callers) {
+      case TWO_TOKENS -> {}
+      case ONE_TOKEN -> subscribes.caller = posts.caller;
+      case NO_KEYS -> {
+        posts.withoutKey();
+        subscribes.withoutKey();
+      }
+      case AT_OTHER_GATEWAYS -> {
+        posts.through = pipeline.gateways.subList(0, 1);
+        subscribes.through = pipeline.gateways.subList(1, 2);
+      }
+    }
+    pipeline.run(15);
+    posts.forget();
+    long before = subscribes.sent;
+
+    subscribes.aSecond = 32_500;
+    pipeline.run(30);
+
+    assertThat(posts.worstMillis).isLessThan(2000);
+    assertThat(posts.refused).isZero();
+    assertThat(subscribes.sent - before).as("of the 14,000 a second that fit").isGreaterThan(30 * 9000);
+  }
+
+  @Test
+  void aFloodOfPostsIsNoReasonToHoldASurge() {
+    Poster subscribes = pipeline.subscriber(0.005).steadily(2500);
+    pipeline.poster(900, 1).greedily(8, 500);
+    pipeline.run(15);
+    subscribes.forget();
+
+    subscribes.aSecond = 32_500;
+    pipeline.run(10);
+
+    assertThat(subscribes.refused).isZero();
+    assertThat(subscribes.worstMillis).isLessThan(1000);
+  }
+
+  /**
+   * The routers' network is the limit, which no bill shows. A post goes to every newcomer that its
+   * matcher has yet to come to, so after one slow spell the lateness would keep itself up.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 9})
+  void latenessThatDrawsPostsToNewcomersDoesNotFeedItself(int gateways) {
+    pipeline = new Pipeline(gateways);
+    pipeline.billsShowTheLoad = false;
+    Poster posts = pipeline.poster(40, 0.01).steadily(60_000);
+    Poster subscribes = pipeline.subscriber(0.002).steadily(2500);
+    pipeline.loop.every(
+        10,
+        () -> {
+          double open = (double) subscribes.sent - subscribes.usedMillis / subscribes.millisEach;
+          pipeline.speed = 1 / Math.min(3, 1 + open / 3000);
+        });
+    pipeline.run(15);
+    assertThat(posts.worstMillis).isLessThan(500);
+
+    posts.millisEach = 0.03;
+    pipeline.run(3);
+    posts.millisEach = 0.01;
+    pipeline.run(90);
+    posts.forget();
+    pipeline.run(10);
+
+    assertThat(posts.worstMillis).as("once the queue has gone").isLessThan(500);
+    assertThat(pipeline.best.worstLagMillis).as("what a read may wait").isLessThan(5000);
+  }
+
+  @Test
+  void aHeapOfWithdrawalsDelaysNobodyElse() {
+    Poster other = pipeline.poster(60, 0.015).steadily(20_000);
+    pipeline.run(10);
+    other.forget();
+
+    Poster heap = pipeline.withdrawer(0.02).greedily(16, 1000);
+    pipeline.run(10);
+
+    assertThat(other.worstMillis).isLessThan(1000);
+    assertThat(other.refused + heap.refused).isZero();
+    assertThat(heap.usedMillis).isGreaterThan(0.6 * 10_000);
+  }
+}
