@@ -71,6 +71,10 @@ final class BatchSender {
   private final Listener listener;
   private final RequestPool pool;
   private final RequestPool floodPool;
+
+  /** Subscribes that a gateway holds back must not take the connections that posts need. */
+  private final RequestPool subscribePool;
+
   private final List<Stored> stored = new ArrayList<>();
   private long unacknowledged;
   private long unacknowledgedStock;
@@ -92,6 +96,9 @@ final class BatchSender {
     this.loop = loop;
     this.listener = listener;
     pool =
+        new RequestPool(
+            loop, context.gateways(), context.gateways()::pick, MAX_CONNECTIONS, TIMEOUT_MILLIS);
+    subscribePool =
         new RequestPool(
             loop, context.gateways(), context.gateways()::pick, MAX_CONNECTIONS, TIMEOUT_MILLIS);
     floodPool =
@@ -190,7 +197,7 @@ final class BatchSender {
     }
 
     void send() {
-      (isOfFlood() ? floodPool : pool).send(this);
+      (isOfFlood() ? floodPool : order.op() == Op.SUBSCRIBE ? subscribePool : pool).send(this);
     }
 
     private boolean isOfFlood() {
