@@ -81,6 +81,11 @@ public final class LoadMeter {
     meter.charge(group, cpuNanos);
   }
 
+  /** See {@link MatcherMeter#sentChanges}. */
+  public void sentChanges(int group, int changes) {
+    meter.sentChanges(group, changes);
+  }
+
   /** See {@link MatcherMeter#ran}. */
   public void ran(long cpuNanos, long nanos) {
     meter.ran(cpuNanos, nanos);

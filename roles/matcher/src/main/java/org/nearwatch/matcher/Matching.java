@@ -155,6 +155,7 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
             room.heap().historyBytes(),
             room::idleBytes);
     meter = new LoadMeter(env, this, room::engineRoomBytes);
+    changes.countWith(meter::sentChanges);
     work =
         new EngineWork(loop, meter, sheet, group -> running(group).engine(), refills::afterApply);
     lineage = new Lineage(loop, copies, this::start);

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.nearwatch.testkit.KnownBug;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.cluster.NodeSpec;
@@ -166,18 +167,31 @@ class RoutesTest {
 
   @Test
   void whenAllRestartEachGroupsForemostCopyGoesFirstAndMatchersShareTheirReplays() {
+    restartAll(25, 6, 2000);
+  }
+
+  /** Checkpoints are 90 s apart, and the routers can do twice the feed's rate. */
+  @Test
+  @KnownBug(
+      value = "after a restart of all, results wait for a replay at the routers' spare speed",
+      failsWith = "[ticks until every group has a live copy]")
+  void whenAllRestartUnderHeavyLoadResultsAreBackInHalfAMinute() {
+    restartAll(56, 10, 3000);
+  }
+
+  private void restartAll(int ticksBetweenCheckpoints, int routerMillis, int mostTicks) {
     RoutingCluster roomy = new RoutingCluster(2, 80, 1L << 30);
     List<Matcher> matchers = IntStream.range(0, 8).mapToObj(_ -> roomy.matcher()).toList();
     for (int copy = 0; copy < 160; copy++) {
       matchers.get((copy + copy / 80) % 8).open(copy % 80 + 1);
     }
     for (int copy = 0; copy < 160; copy++) {
-      playPosts(roomy, 25);
+      playPosts(roomy, ticksBetweenCheckpoints);
       matchers.get((copy + copy / 80) % 8).client.close(copy % 80 + 1);
     }
     for (NodeSpec router : roomy.routers) {
       roomy.node(router).kill();
-      roomy.startSlow(router, 6);
+      roomy.startSlow(router, routerMillis);
     }
     long restartedAt = roomy.newestTick();
     for (Matcher matcher : matchers) {
@@ -188,7 +202,7 @@ class RoutesTest {
     while (!IntStream.range(0, 80)
         .allMatch(i -> matchers.get((i + 1) % 8).client.isCaughtUp(i + 1))) {
       playPosts(roomy, 10);
-      assertThat(roomy.newestTick() - restartedAt).isLessThan(2000);
+      assertThat(roomy.newestTick() - restartedAt).as("ticks until every group has a live copy").isLessThan(mostTicks);
     }
     roomy.awaitExact();
   }

@@ -11,7 +11,6 @@ import org.nearwatch.changes.protocol.Part;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.placement.cost.CostCause;
 import org.nearwatch.placement.cost.CostModel;
-import org.nearwatch.testkit.KnownBug;
 
 /** The planner can leave matchers time for the readers of all changes only if it is counted. */
 class CostOfChangesTest {
@@ -23,9 +22,6 @@ class CostOfChangesTest {
   private int changes;
 
   @Test
-  @KnownBug(
-      value = "a matcher's counted work leaves out the readers of all changes",
-      failsWith = "[the seconds counted for the readers]")
   void aChangeThatIsSentCountsAtLeastHalfAsMuchAsADelivery() {
     for (int first = 0; first < SEARCHES; first += 150) {
       bazaar.write(Bazaar.each(first, first + 149, north -> Bazaar.search(north, false)));

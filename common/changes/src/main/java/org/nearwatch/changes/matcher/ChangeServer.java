@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.changes.protocol.ChangeProtocol;
 import org.nearwatch.changes.protocol.ChangeProtocol.Reply;
@@ -104,6 +105,7 @@ public final class ChangeServer {
   /** How many matches fill a page, going by the last. It spares reading records that do not fit. */
   private int matchesAPage = 1;
 
+  private ObjIntConsumer<Integer> tally = (_, _) -> {};
   private long pages;
   private long refusals;
   private long changes;
@@ -143,6 +145,11 @@ public final class ChangeServer {
   /** Notes the plan's format level, and the position of its last change. */
   public void levelIs(int level, long position) {
     upgradedAt = level == FormatLevel.FIRST ? Long.MAX_VALUE : Math.min(upgradedAt, position);
+  }
+
+  /** Has the group and the number of changes of each page told, once it is sent. */
+  public void countWith(ObjIntConsumer<Integer> counter) {
+    tally = counter;
   }
 
   /** Notes the step of the plan that ends a group, before the group is removed. */
@@ -336,6 +343,7 @@ public final class ChangeServer {
     matchesAPage = draft.matchesAPage(matchesAPage);
     pages++;
     changes += draft.changes();
+    tally.accept(asked.question().group(), draft.changes());
     bytes += out.size();
   }
 

@@ -19,7 +19,7 @@ public enum CostCause {
   ARRIVAL(3_000, 4_000),
   /** A record that reached the matcher, however many of its groups want it. */
   RECEIPT(0, 600),
-  /** An insertion into a watched result. */
+  /** An insertion into a watched result, or a change that is sent to a reader of all changes. */
   DELIVERY(0, 1_000),
   /** A second of keeping one subscription: checkpoints and compaction. */
   SUBSCRIPTION(0, 20),

@@ -91,6 +91,10 @@ final class GroupMeter {
     cpuNanos += nanos;
   }
 
+  void delivered(double changes) {
+    done.add(CostCause.DELIVERY, changes);
+  }
+
   private void countChange(byte[] data, int at) {
     if (Records.kind(data, at) != Records.SUBSCRIBE
         && Records.kind(data, at) != Records.UNSUBSCRIBE) {
@@ -124,7 +128,7 @@ final class GroupMeter {
             : Math.max(0, feedToMillis - feedFromMillis) / 1e3;
     double insertions = done.add(counted(), 1).add(countedBefore, -1).get(CostCause.INSERTION);
     done.set(CostCause.SPARE, engine.hasSpares() ? insertions : 0);
-    done.set(CostCause.DELIVERY, insertions * Math.min(1, watchers / (engine.size() + 1e-9)));
+    delivered(insertions * Math.min(1, watchers / (engine.size() + 1e-9)));
     if (seconds <= LONGEST_INTERVAL_SECONDS) {
       learn(seconds);
     }

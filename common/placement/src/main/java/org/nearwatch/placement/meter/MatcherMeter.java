@@ -88,6 +88,14 @@ public final class MatcherMeter {
     }
   }
 
+  /** Counts changes that a copy has sent to a reader of all changes, each as a delivery. */
+  public void sentChanges(int group, int changes) {
+    GroupMeter meter = meters.get(group);
+    if (meter != null) {
+      meter.delivered(changes);
+    }
+  }
+
   /** Notes a stretch of work that never waited, by the processor's clock and by the wall's. */
   public void ran(long cpuNanos, long nanos) {
     ranCpuNanos += cpuNanos;

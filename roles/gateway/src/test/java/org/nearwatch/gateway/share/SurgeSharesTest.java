@@ -64,6 +64,25 @@ class SurgeSharesTest {
     assertThat(subscribes.sent - before).as("of the 14,000 a second that fit").isGreaterThan(30 * 9000);
   }
 
+  /** The surge just fits, until the log has to elect a leader and an eighth of the time is gone. */
+  @Test
+  void aMachineThatIsLostInASurgeCostsThePostsLittleMoreThanItsPause() {
+    Poster posts = pipeline.poster(40, 0.01).steadily(58_000);
+    Poster subscribes = pipeline.subscriber(0.002).steadily(2500);
+    chargeForNewcomers(posts, subscribes, 0.09e-6);
+    pipeline.run(15);
+    subscribes.aSecond = 32_500;
+    pipeline.run(3);
+
+    pipeline.speed = 0;
+    pipeline.run(1);
+    pipeline.speed = 0.875;
+    pipeline.run(20);
+
+    assertThat(posts.worstMillis).isLessThan(2500);
+    assertThat(posts.refused).isZero();
+  }
+
   @Test
   void aFloodOfPostsIsNoReasonToHoldASurge() {
     Poster subscribes = pipeline.subscriber(0.005).steadily(2500);
