@@ -511,7 +511,8 @@ public final class GatewayNode implements Node {
     return new FairShare.Headway(
         position(),
         Math.min(storeProgress.position(), delivery.matched()),
-        delivery.lags().slowestCopy(), delivery.lags().medianGroup());
+        delivery.lags().slowestCopy(),
+        delivery.lags().medianGroup());
   }
 
   private void vouchForPlan() {

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.nearwatch.testkit.KnownBug;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.cluster.NodeSpec;
@@ -14,6 +13,7 @@ import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.router.RoutingCluster.Matcher;
 import org.nearwatch.routing.RouteProtocol;
+import org.nearwatch.testkit.KnownBug;
 
 /** Copies that are frozen, behind, retired or astray, fed by three routers. */
 class RoutesTest {
@@ -202,7 +202,9 @@ class RoutesTest {
     while (!IntStream.range(0, 80)
         .allMatch(i -> matchers.get((i + 1) % 8).client.isCaughtUp(i + 1))) {
       playPosts(roomy, 10);
-      assertThat(roomy.newestTick() - restartedAt).as("ticks until every group has a live copy").isLessThan(mostTicks);
+      assertThat(roomy.newestTick() - restartedAt)
+          .as("ticks until every group has a live copy")
+          .isLessThan(mostTicks);
     }
     roomy.awaitExact();
   }

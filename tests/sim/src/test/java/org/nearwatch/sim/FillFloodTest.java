@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.cluster.Role;
@@ -42,6 +43,19 @@ class FillFloodTest {
     assertThat(flooded).as("of the 960 a second that can be filled").isGreaterThan(20 * 450);
   }
 
+  @Test
+  void aLoneCallersOnlyBatchIsStoredWholeThoughItsFillsAreOverdue() {
+    bazaar.delay(Role.STORE, Role.MATCHER, 800);
+    List<Outcome> outcomes = new ArrayList<>();
+
+    subscribe(Payer.ofToken("alone"), 3000, outcomes::addAll);
+    bazaar.world.runFor(2500);
+    subscribe(Payer.ofToken("alone"), 1000, outcomes::addAll);
+
+    bazaar.await("the answers", () -> outcomes.size() == 4000);
+    assertThat(outcomes).filteredOn(each -> !each.isInFeed()).isEmpty();
+  }
+
   /** About 3,300 a second, if it is not held. */
   private void flood(Payer payer) {
     subscribe(
@@ -56,12 +70,14 @@ class FillFloodTest {
   /** With a keyword of its own, it shares no question. */
   private Write stranger() {
     byte[] word = ("w" + words++).getBytes(UTF_8);
-    return new Write(Records.subscribe(0, 0, 1, word, SubscribeFacts.plain(1, true, 1), new byte[4]), null);
+    return new Write(
+        Records.subscribe(0, 0, 1, word, SubscribeFacts.plain(1, true, 1), new byte[4]), null);
   }
 
   private void subscribe(Payer payer, int count, Consumer<List<Outcome>> done) {
     List<Write> strangers = Bazaar.each(1, count, _ -> stranger());
     bazaar.cluster.call(
-        bazaar.gateway, node -> assertThat(node.write(payer, strangers, 0, () -> true, done)).isNull());
+        bazaar.gateway,
+        node -> assertThat(node.write(payer, strangers, 0, () -> true, done)).isNull());
   }
 }

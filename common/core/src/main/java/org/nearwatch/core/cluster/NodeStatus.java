@@ -34,7 +34,8 @@ import org.nearwatch.core.wire.WireWriter;
  * @param shards the copies that a store node has, or is to have
  * @param unanswered the addresses that it has been calling in vain for some seconds
  * @param troubles what it knows to be wrong with itself; any makes the cluster unhealthy
- * @param bills the last two of a router, a matcher or a store node, the newer last, after any {@link #arrears}
+ * @param bills the last two of a router, a matcher or a store node, the newer last, after any
+ *     {@link #arrears}
  * @param writer the one caller who has lately written through a gateway, {@link #NO_WRITER} or
  *     {@link #SEVERAL_WRITERS}
  * @param figures numbers for operators; the names of running totals end in {@code _total}
@@ -77,7 +78,9 @@ public record NodeStatus(
    * Each is the position of the subscribe that needs its first one, or 0 for any other cause.
    */
   public long[] arrears() {
-    return !bills.isEmpty() && bills.getFirst().isOfArrears() ? bills.getFirst().positions() : new long[0];
+    return !bills.isEmpty() && bills.getFirst().isOfArrears()
+        ? bills.getFirst().positions()
+        : new long[0];
   }
 
   public boolean says(Signal signal) {

@@ -193,7 +193,10 @@ final class Account {
 
   /** Notes that some time has passed. */
   void age(double millis, long nowMillis) {
-    usuallySent = Math.max(sentFreely, usuallySent * ShareLedger.FORGET_MILLIS / (ShareLedger.FORGET_MILLIS + millis));
+    usuallySent =
+        Math.max(
+            sentFreely,
+            usuallySent * ShareLedger.FORGET_MILLIS / (ShareLedger.FORGET_MILLIS + millis));
     double kept = ShareLedger.RATE_MEMORY_MILLIS / (ShareLedger.RATE_MEMORY_MILLIS + millis);
     sent *= kept;
     sentFreely *= kept;

@@ -121,9 +121,13 @@ final class Allowance {
     // A queue that will take much less than its oldest write has waited is left from a fault.
     double leftOver = SURE_SHARE_ALONE * lagMillis;
     boolean mostAreLate = queue.isFull() && headway.medianGroupMillis() > LONGEST_WAY_MILLIS;
-    overloadMillis = mostAreLate && queueMillis(queue.length()) > leftOver ? headway.medianGroupMillis() : 0;
+    overloadMillis =
+        mostAreLate && queueMillis(queue.length()) > leftOver ? headway.medianGroupMillis() : 0;
     mostWrites = part * queue.mostPositions(Math.max(leftOver, LONGEST_QUEUE_MILLIS));
-    promptWrites = mostAreLate ? part * queue.mostPositions(Math.max(leftOver, LONGEST_COMMON_QUEUE_MILLIS)) : mostWrites;
+    promptWrites =
+        mostAreLate
+            ? part * queue.mostPositions(Math.max(leftOver, LONGEST_COMMON_QUEUE_MILLIS))
+            : mostWrites;
     if (queue.isFull()) {
       budget = Math.min(budget, promptWrites * ledger.millisEach());
     }
@@ -216,6 +220,8 @@ final class Allowance {
 
   /** Whether a batch that has begun and can wait no longer may end, if that takes so long. */
   boolean mayFinish(int writes, double millis) {
-    return hasOneWriter() && (double) (ledger.owedWrites() + writes) <= mostWrites && ledger.debt() + millis <= LONGEST_FINISH_MILLIS;
+    return hasOneWriter()
+        && (double) (ledger.owedWrites() + writes) <= mostWrites
+        && ledger.debt() + millis <= LONGEST_FINISH_MILLIS;
   }
 }

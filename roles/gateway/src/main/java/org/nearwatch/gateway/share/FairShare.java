@@ -1,20 +1,18 @@
 package org.nearwatch.gateway.share;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.Set;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.cluster.Signal;
@@ -180,7 +178,8 @@ public final class FairShare {
     if (!request.outcomes().isEmpty()) {
       noteCrowding(request);
     }
-    double room = waiting.containsKey(lineOf(account)) ? 0 : room(request, waiting.size() - paced.size() + 1);
+    double room =
+        waiting.containsKey(lineOf(account)) ? 0 : room(request, waiting.size() - paced.size() + 1);
     if (room > 0) {
       sendPiece(request, room);
       return;
@@ -200,7 +199,9 @@ public final class FairShare {
 
   private double room(Submission request, int rivals) {
     Account account = request.account();
-    if (account.unansweredBytes >= UNANSWERED_BYTES || bulk.holds(request.subscribes()) || pace.room(account, request.rest().subList(0, 1)) == 0) {
+    if (account.unansweredBytes >= UNANSWERED_BYTES
+        || bulk.holds(request.subscribes())
+        || pace.room(account, request.rest().subList(0, 1)) == 0) {
       return 0;
     }
     double room = allowance.room(account, rivals);
@@ -225,12 +226,16 @@ public final class FairShare {
     callers.sort(Comparator.comparingDouble(each -> each.getKey().debt()));
     List<Submission> overdue = new ArrayList<>();
     paced.clear();
-    callers.stream().filter(each -> isPaced(each.getValue().element())).forEach(each -> paced.add(each.getKey()));
+    callers.stream()
+        .filter(each -> isPaced(each.getValue().element()))
+        .forEach(each -> paced.add(each.getKey()));
     int rivals = callers.size() - paced.size();
     for (Map.Entry<Account, Queue<Submission>> caller : callers) {
       Queue<Submission> requests = caller.getValue();
       requests.removeIf(request -> isOverdue(request) && overdue.add(request));
-      requests.stream().filter(this::showsGreed).forEach(each -> each.account().markGreedy(loop.nowMillis()));
+      requests.stream()
+          .filter(this::showsGreed)
+          .forEach(each -> each.account().markGreedy(loop.nowMillis()));
       while (!requests.isEmpty() && room(requests.element(), Math.max(1, rivals)) > 0) {
         Submission next = requests.remove();
         sendPiece(next, room(next, Math.max(1, rivals)));
@@ -251,13 +256,15 @@ public final class FairShare {
   private void noteCrowding(Submission held) {
     if (held.purpose() == Purpose.POSTING
         && loop.nowMillis() - held.beganMillis() >= SubscribePace.CROWDED_MILLIS
-        && allowance.isUsual(held.account()) && allowance.isTight()) {
+        && allowance.isUsual(held.account())
+        && allowance.isTight()) {
       pace.onCrowded();
     }
   }
 
   private boolean showsGreed(Submission held) {
-    return (loop.nowMillis() - held.beganMillis() >= GREEDY_MILLIS && !allowance.isUsual(held.account()))
+    return (loop.nowMillis() - held.beganMillis() >= GREEDY_MILLIS
+            && !allowance.isUsual(held.account()))
         || (held.account().goesFirst() && allowance.isLarge(held.millisFrom(0)));
   }
 
@@ -274,7 +281,7 @@ public final class FairShare {
     if (isAbandoned(request)) {
       request.end(UNKNOWN);
     } else if (mayFinish(request) && request.account().unansweredBytes < UNANSWERED_BYTES) {
-      sendPiece(request, Double.POSITIVE_INFINITY);
+      sendPiece(request, Double.POSITIVE_INFINITY, request.rest().size());
     } else {
       request.end(OVER_SHARE);
     }
@@ -282,12 +289,11 @@ public final class FairShare {
 
   private boolean mayFinish(Submission request) {
     int rest = request.rest().size();
-    if (isPaced(request)) {
-      return false;
-    }
     double millis = request.millisFrom(request.outcomes().size());
     if (!request.outcomes().isEmpty() && waiting.isEmpty() && allowance.mayFinish(rest, millis)) {
       return true;
+    } else if (isPaced(request)) {
+      return false;
     }
     Account account = request.account();
     return allowance.queueTakes(rest)
@@ -295,16 +301,19 @@ public final class FairShare {
         : account.takeOverdraft(Math.max(millis, allowance.queueMillis(rest)), loop.nowMillis());
   }
 
-  /** At least one write goes, whatever it costs. */
   private void sendPiece(Submission request, double roomMillis) {
+    sendPiece(request, roomMillis, pace.room(request.account(), request.rest()));
+  }
+
+  /** At least one write goes, whatever it costs. */
+  private void sendPiece(Submission request, double roomMillis, int mostWrites) {
     List<Write> writes = request.writes();
     int from = request.outcomes().size();
     int to = from;
     int bytes = 0;
     double estimate = 0;
     double most = roomMillis / request.account().price();
-    int limit = from + pace.room(request.account(), request.rest());
-    while (to < limit
+    while (to < from + mostWrites
         && (to == from || estimate + Estimate.millis(writes.get(to)) <= most)
         && bytes < PIECE_BYTES) {
       bytes += writes.get(to).subject().length;

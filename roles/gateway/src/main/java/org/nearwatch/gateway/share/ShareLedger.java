@@ -90,7 +90,8 @@ final class ShareLedger {
   }
 
   Account accountOf(Payer payer, WriterCount.Writer writer, Purpose purpose, long nowMillis) {
-    Account account = accounts.computeIfAbsent(new Caller(payer, new Kind(writer, purpose)), this::newAccount);
+    Account account =
+        accounts.computeIfAbsent(new Caller(payer, new Kind(writer, purpose)), this::newAccount);
     account.seenAtMillis = nowMillis;
     return account;
   }

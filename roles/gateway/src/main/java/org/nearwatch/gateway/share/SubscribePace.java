@@ -76,7 +76,9 @@ final class SubscribePace {
     reviewedAtMillis = nowMillis;
     isOverloaded = overloadMillis > (isOverloaded ? 0 : FRESH_MILLIS);
     double churn =
-        BulkPace.CHURN_A_MILLI / Math.max(1, (double) overloadMillis / FeedQueue.LONGEST_WAY_MILLIS) / gateways;
+        BulkPace.CHURN_A_MILLI
+            / Math.max(1, (double) overloadMillis / FeedQueue.LONGEST_WAY_MILLIS)
+            / gateways;
     byWriter.values().removeIf(each -> nowMillis - each.usedAtMillis > ShareLedger.FORGET_MILLIS);
     byWriter.forEach(
         (writer, valves) -> {

@@ -1,9 +1,9 @@
 package org.nearwatch.gateway.share;
 
 /**
- * Limits a rate that is found to be too high only some time later. It is wide open until it is first
- * shut. When it opens again, it begins with the mean rate since just before that, which is what could
- * be coped with, and widens from there. Rates are for a millisecond.
+ * Limits a rate that is found to be too high only some time later. It is wide open until it is
+ * first shut. When it opens again, it begins with the mean rate since just before that, which is
+ * what could be coped with, and widens from there. Rates are for a millisecond.
  */
 final class Valve {
   private static final double WIDE_OPEN = 1e6;

@@ -129,11 +129,7 @@ final class Pipeline {
 
   Pipeline(int gatewayCount) {
     for (int i = 0; i < gatewayCount; i++) {
-      FairShare gateway =
-          new FairShare(
-              loop,
-              this::headway,
-              _ -> gatewaysWerePaused);
+      FairShare gateway = new FairShare(loop, this::headway, _ -> gatewaysWerePaused);
       gateways.add(gateway);
       loop.every(50, gateway::review);
       loop.every(250, () -> gateway.read(roster()));
@@ -156,7 +152,8 @@ final class Pipeline {
   }
 
   private FairShare.Headway headway() {
-    return new FairShare.Headway(end, told, toldSlowestMillis, idleMatchers > 0 ? 0 : toldBestMillis);
+    return new FairShare.Headway(
+        end, told, toldSlowestMillis, idleMatchers > 0 ? 0 : toldBestMillis);
   }
 
   private void tell() {

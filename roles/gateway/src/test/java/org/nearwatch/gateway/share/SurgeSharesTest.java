@@ -11,7 +11,7 @@ import org.nearwatch.gateway.share.Pipeline.Poster;
 
 /** Subscribes and withdrawals wait for what they cost, and the usual posts do not. */
 class SurgeSharesTest {
-  private enum Callers {
+  enum Callers {
     TWO_TOKENS,
     ONE_TOKEN,
     NO_KEYS,
@@ -61,7 +61,9 @@ class SurgeSharesTest {
 
     assertThat(posts.worstMillis).isLessThan(2000);
     assertThat(posts.refused).isZero();
-    assertThat(subscribes.sent - before).as("of the 14,000 a second that fit").isGreaterThan(30 * 9000);
+    assertThat(subscribes.sent - before)
+        .as("of the 14,000 a second that fit")
+        .isGreaterThan(30 * 9000);
   }
 
   /** The surge just fits, until the log has to elect a leader and an eighth of the time is gone. */

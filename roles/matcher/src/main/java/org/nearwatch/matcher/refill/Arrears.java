@@ -6,8 +6,8 @@ import java.util.stream.IntStream;
 import org.nearwatch.core.cluster.NodeStatus;
 
 /**
- * Tells the gateways whose results wait, while fills come but more are needed than come in half a second.
- * If none come, that is a fault, and nobody's doing.
+ * Tells the gateways whose results wait, while fills come but more are needed than come in half a
+ * second. If none come, that is a fault, and nobody's doing.
  */
 final class Arrears {
   private static final long DUE_MILLIS = 500;
@@ -55,7 +55,10 @@ final class Arrears {
         wanting.stream()
             .flatMapToLong(each -> each.causes().limit((long) Math.ceil(part * each.shortCount())))
             .toArray();
-    return IntStream.range(0, SAMPLES).mapToLong(i -> oldest[i * oldest.length / SAMPLES]).sorted().toArray();
+    return IntStream.range(0, SAMPLES)
+        .mapToLong(i -> oldest[i * oldest.length / SAMPLES])
+        .sorted()
+        .toArray();
   }
 
   void report(NodeStatus.Builder status, long nowMillis) {

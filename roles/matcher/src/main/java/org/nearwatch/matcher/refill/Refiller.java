@@ -92,7 +92,9 @@ public final class Refiller {
     this.loop = loop;
     this.writer = writer;
     this.store = store;
-    arrears = new Arrears(() -> (long) awaited.passedOver.size() + urgent.passedOver.size(), loop.nowMillis());
+    arrears =
+        new Arrears(
+            () -> (long) awaited.passedOver.size() + urgent.passedOver.size(), loop.nowMillis());
   }
 
   public void add(int group, Engine engine, Standing standing) {
