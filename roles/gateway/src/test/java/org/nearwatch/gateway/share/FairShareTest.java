@@ -16,6 +16,7 @@ import org.nearwatch.feed.Outcome.Status;
 import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.share.Pipeline.Copy;
 import org.nearwatch.gateway.share.Pipeline.Poster;
+import org.nearwatch.testkit.KnownBug;
 
 class FairShareTest {
   private final List<Outcome> outcomes = new ArrayList<>();
@@ -354,6 +355,18 @@ class FairShareTest {
     assertThat(pipeline.best.worstLagMillis).isLessThan(15_000);
     assertThat(batches.refused).isPositive();
     assertThat(small.refused).isZero();
+  }
+
+  @Test
+  @KnownBug(
+      value = "each gateway lets a new caller's first writes in at their estimate",
+      failsWith = "[the first peak]")
+  void norAreBatchesOfVeryDearPostsThatBeginAtEightGatewaysAtOnce() {
+    pipeline = new Pipeline(8);
+    pipeline.poster(60, 5).greedily(32, 1000);
+    pipeline.run(40);
+    assertThat(pipeline.best.worstLagMillis).as("no worse than is known").isLessThan(26_000);
+    assertThat(pipeline.best.worstLagMillis).as("the first peak").isLessThan(15_000);
   }
 
   @Test
