@@ -193,6 +193,11 @@ final class Allowance {
             && account.writer().debt() + millis <= SURE_SHARE * part * lagMillis;
   }
 
+  /** Whether a writer would still need under half of the time, however small the budget is. */
+  boolean isSure(Account account, double millis) {
+    return account.writer().debt() + millis <= LONGEST_WAY_MILLIS + SURE_SHARE * part * lagMillis;
+  }
+
   /** Whether the feed's queue has room for so many more of this gateway's writes. */
   boolean queueTakes(int writes) {
     return (double) (ledger.owedWrites() + writes) <= promptWrites;

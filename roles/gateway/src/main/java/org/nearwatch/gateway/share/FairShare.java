@@ -1,7 +1,9 @@
 package org.nearwatch.gateway.share;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,6 +15,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.cluster.Signal;
@@ -37,6 +40,9 @@ public final class FairShare {
 
   /** No pause or surge holds a request for so long. */
   private static final long GREEDY_MILLIS = 1000;
+
+  /** More than prices are wrong by, and than two floods' backlogs swing. */
+  private static final int FAR_HEAVIER = 4;
 
   /** While somebody waits. Positions come no more often. */
   private static final long REVIEW_MILLIS = 10;
@@ -126,6 +132,7 @@ public final class FairShare {
             purpose,
             writes,
             Write.count(writes, Records.SUBSCRIBE),
+            writes.stream().mapToDouble(Estimate::millis).sum(),
             beganMillis,
             isAwaited,
             log,
@@ -201,7 +208,7 @@ public final class FairShare {
     Account account = request.account();
     if (account.unansweredBytes >= UNANSWERED_BYTES
         || bulk.holds(request.subscribes())
-        || pace.room(account, request.rest().subList(0, 1)) == 0) {
+        || pace.room(account, request.rest()) == 0) {
       return 0;
     }
     double room = allowance.room(account, rivals);
@@ -265,7 +272,7 @@ public final class FairShare {
   private boolean showsGreed(Submission held) {
     return (loop.nowMillis() - held.beganMillis() >= GREEDY_MILLIS
             && !allowance.isUsual(held.account()))
-        || (held.account().goesFirst() && allowance.isLarge(held.millisFrom(0)));
+        || (held.account().goesFirst() && allowance.isLarge(held.millis()));
   }
 
   private boolean isOverdue(Submission request) {
@@ -296,9 +303,20 @@ public final class FairShare {
       return false;
     }
     Account account = request.account();
+    if (allowance.isSure(account, millis) && isFarLighterThanAnother(request)) {
+      return true;
+    }
     return allowance.queueTakes(rest)
         ? allowance.hasIdleTime(account, millis) || account.takeOverdraft(millis, loop.nowMillis())
         : account.takeOverdraft(Math.max(millis, allowance.queueMillis(rest)), loop.nowMillis());
+  }
+
+  private boolean isFarLighterThanAnother(Submission request) {
+    Map<Long, Double> wanted = new HashMap<>();
+    Stream.concat(Stream.of(request), waiting.values().stream().flatMap(Queue::stream))
+        .forEach(each -> wanted.merge(each.writer().id(), each.millis(), Double::sum));
+    return FAR_HEAVIER * wanted.getOrDefault(request.writer().id(), 0.0)
+        < Collections.max(wanted.values());
   }
 
   private void sendPiece(Submission request, double roomMillis) {

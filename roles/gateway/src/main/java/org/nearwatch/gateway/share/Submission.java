@@ -14,6 +14,7 @@ record Submission(
     Purpose purpose,
     List<Write> writes,
     int subscribes,
+    double estimate,
     long beganMillis,
     BooleanSupplier isAwaited,
     FairShare.Log log,
@@ -28,6 +29,11 @@ record Submission(
 
   List<Write> rest() {
     return writes.subList(outcomes.size(), writes.size());
+  }
+
+  /** What all its writes cost. */
+  double millis() {
+    return account.price() * estimate;
   }
 
   /** What its writes cost, from one of them on. */

@@ -26,9 +26,12 @@ final class SubscribePace {
   /** Results are promised within this time. */
   private static final long FRESH_MILLIS = 2000;
 
+  /** One batch now and then is never held. */
+  private static final int OCCASIONAL_FILLS = 1000;
+
   private static final class Valves {
-    final Valve newcomers = new Valve();
-    final Valve fills = new Valve();
+    final Valve newcomers = new Valve(0);
+    final Valve fills = new Valve(OCCASIONAL_FILLS);
     long usedAtMillis;
   }
 
@@ -101,8 +104,9 @@ final class SubscribePace {
     if (valves == null) {
       return writes.size();
     }
-    int newcomers = valves.newcomers.room(account.isGreedy());
-    int fills = valves.fills.room(account.isGreedy());
+    boolean isBulk = account.isGreedy() || writes.size() > 1;
+    int newcomers = valves.newcomers.room(isBulk);
+    int fills = valves.fills.room(isBulk);
     int count = 0;
     for (Write write : writes) {
       if ((Records.kind(write.subject(), 0) == Records.SUBSCRIBE && --newcomers < 0)

@@ -12,6 +12,7 @@ final class Valve {
   /** Well over the second or two that it takes to learn of a rate that is too high. */
   private static final double DOUBLES_MILLIS = 3000;
 
+  private final int leastBurst;
   private double rate = WIDE_OPEN;
   private double credit = WIDE_OPEN;
   private double reserve;
@@ -21,6 +22,11 @@ final class Valve {
 
   private double shutMillis;
   private boolean hasHeld;
+
+  /** So many may pass at once after a rest, however low the rate. */
+  Valve(int leastBurst) {
+    this.leastBurst = leastBurst;
+  }
 
   /** Counts some time in which it is shut, but for a trickle. */
   void shut(double millis, double trickle) {
@@ -43,12 +49,12 @@ final class Valve {
 
   private void earn(double millis, double atRate) {
     reserve = atRate * FeedQueue.LONGEST_WAY_MILLIS / 2;
-    credit = Math.min(credit + atRate * millis, 1 + 2 * reserve);
+    credit = Math.min(credit + atRate * millis, Math.max(leastBurst, 2 + 2 * reserve));
   }
 
-  /** How many may pass now. The greedy leave some for those who share it with them. */
-  int room(boolean isGreedy) {
-    return (int) Math.max(0, credit - (isGreedy ? reserve : 0));
+  /** How many may pass now. Bulk leaves some for the single writes that share it. */
+  int room(boolean isBulk) {
+    return (int) Math.max(0, credit - (isBulk ? reserve : 0));
   }
 
   void pass(int count) {

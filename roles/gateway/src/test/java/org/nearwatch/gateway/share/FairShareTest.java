@@ -262,6 +262,22 @@ class FairShareTest {
     assertThat(flood.refused).isPositive();
   }
 
+  /** As on crowded cores. The way is so long that the budget has no room for a sudden batch. */
+  @Test
+  void aLightCallersBatchIsNotRefusedWhileAFloodIsServed() {
+    pipeline.logMillis = 900;
+    pipeline.stepMillis = 1200;
+    Poster other = pipeline.poster(900, 1).steadily(200);
+    Poster flood = pipeline.poster(16_000, 100).greedily(24, 60);
+    pipeline.run(12);
+    for (int batch = 0; batch < 3; batch++) {
+      other.send(400, _ -> {});
+      pipeline.run(5);
+    }
+    assertThat(other.refused).isZero();
+    assertThat(flood.refused).isPositive();
+  }
+
   @Test
   void catchingUpAfterAFaultRefusesNoPost() {
     pipeline = new Pipeline(8);
