@@ -691,7 +691,8 @@ final class FeedState {
   /** Equal on two nodes whose whole states are. The large parts keep their own digests. */
   long digestOfAll(WireWriter scratch) {
     writeSmallParts(scratch.clear());
-    return keys.digest() + epochs.digest() + Bytes.checksum(scratch.array(), 0, scratch.size());
+    long claims = rules.keepEpochs() ? epochs.digest() : 0;
+    return keys.digest() + claims + Bytes.checksum(scratch.array(), 0, scratch.size());
   }
 
   private void writeSmallParts(WireWriter out) {

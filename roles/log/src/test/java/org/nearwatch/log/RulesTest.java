@@ -57,6 +57,13 @@ class RulesTest {
     assertThat(restless.digest()).isEqualTo(steady.digest()).isEqualTo(-3900995364780207875L);
   }
 
+  /** The figure is 0.4.0's own. With any other, the two releases take each other for forked. */
+  @Test
+  void underTheRulesOfTheLastReleaseAnAuditGivesItsDigest() {
+    assertThat(new FeedState(new Rules(8, 100), 0).digestOfAll(new WireWriter()))
+        .isEqualTo(L);
+  }
+
   @Test
   void theChecksumBeginsAtTheSameEntryOnEveryNodeAndShowsAnEarlierFork() throws IOException {
     List<Replay> nodes = List.of(new Replay(Story.WINDOW), new Replay(Story.WINDOW), new Replay(7));
