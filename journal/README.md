@@ -150,6 +150,8 @@ The rest is by subject: [the whole system](#the-whole-system),
 - [bodies-from-fills](bodies-from-fills.md): Why matchers keep the bodies of filled posts, as a cache that no checkpoint names.
 - [store-holds](store-holds.md): Copies that wait for an operator.
 - [store-mending](store-mending.md): Mending a shard from damaged copies.
+- [a-store-with-a-past](a-store-with-a-past.md): A store with a past.
+- [limits-with-a-store](limits-with-a-store.md): Four limits of the fault model, checked against the store.
 
 ## Delivery
 
@@ -250,6 +252,7 @@ The rest is by subject: [the whole system](#the-whole-system),
 - [resuming-by-record](resuming-by-record.md): Resuming an import from a record of the run.
 - [import-plans-first](import-plans-first.md): A load plans first, and then acts.
 - [kafka-fencing](kafka-fencing.md): How the Kafka sink fences.
+- [load-reads-as-of-its-claim](load-reads-as-of-its-claim.md): A load reads posts as of its claim.
 
 ## Testing
 
@@ -364,6 +367,8 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-unproven-matcher-folder](bug-unproven-matcher-folder.md): An old matcher folder was trusted without proof.
 - [bug-choosing-further-copy](bug-choosing-further-copy.md): Choosing the further copy of a shard can leave it with none (open).
 - [bug-unread-checkpoint-loses-furthest](bug-unread-checkpoint-loses-furthest.md): A read error on the furthest copy lets a stale one win a recovery (open).
+- [bug-choosing-further-copy-loses-shard](bug-choosing-further-copy-loses-shard.md): Choosing a further copy could leave its shard with none.
+- [bug-stale-store-node-answers](bug-stale-store-node-answers.md): A store node that could not reach a rolled-back log answered from the lost history.
 
 ### Backups and restores
 
@@ -389,6 +394,7 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-planner-name-reused](bug-planner-name-reused.md): No planner acted if another node had the old planner's name.
 - [bug-restore-drops-settings](bug-restore-drops-settings.md): A restore on loopback dropped every setting.
 - [bug-up-starts-beside-restored-data](bug-up-starts-beside-restored-data.md): After a restore, `up` started an empty cluster.
+- [bug-backup-blames-the-log](bug-backup-blames-the-log.md): A backup that could not write blamed the log, and its time-out might never come.
 
 ### The disks of matchers and store nodes
 
@@ -411,6 +417,8 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-unreadable-checkpoint-stops-matcher](bug-unreadable-checkpoint-stops-matcher.md): A matcher did not start while the head of one checkpoint could not be read.
 - [bug-mending-fills-disk](bug-mending-fills-disk.md): A spell of failed reads filled a matcher's disk.
 - [bug-scattered-damage-loses-shard](bug-scattered-damage-loses-shard.md): One bad bit in each copy lost a shard.
+- [bug-fetch-without-pause](bug-fetch-without-pause.md): A disk whose reads failed was sent its shard again and again.
+- [bug-unreadable-record-stops-shard](bug-unreadable-record-stops-shard.md): One record that no store node could read stopped backups, repairs and in the end all writes.
 
 ### Placement, repairs and lost groups
 
@@ -453,6 +461,7 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-impatient-edits-end-gateway](bug-impatient-edits-end-gateway.md): Clients that hung up on their edits ended a gateway.
 - [bug-many-shards-kill-returning-store](bug-many-shards-kill-returning-store.md): With 255 shards, a store node that returned ran out of heap.
 - [bug-wordy-bodies](bug-wordy-bodies.md): Wordy posts in results ended a matcher, or silenced the store.
+- [bug-fetches-not-bounded-by-bytes](bug-fetches-not-bounded-by-bytes.md): A matcher's fetches for readers were bounded by count, and not by bytes.
 
 ### Writes, routing and overload
 
@@ -480,6 +489,19 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-post-shows-both-versions](bug-post-shows-both-versions.md): A `POST` that reuses a live id shows beside the old post (open).
 - [bug-reset-hides-refusal](bug-reset-hides-refusal.md): A client saw a reset in place of 414, 431 or 400.
 - [bug-wider-window-admits-late-try](bug-wider-window-admits-late-try.md): A widened retry window let a forgotten write in again.
+- [bug-change-readers-not-counted](bug-change-readers-not-counted.md): Placement did not count the readers of all changes.
+- [bug-fill-flood](bug-fill-flood.md): Fills had no limit.
+- [bug-keyless-flood](bug-keyless-flood.md): Without keys, a flood of short posts delayed the others.
+- [bug-lag-grows-with-gateways](bug-lag-grows-with-gateways.md): A lone writer's lag had no bound.
+- [bug-late-routers-feed-themselves](bug-late-routers-feed-themselves.md): Late routers got more to send, and reads were refused.
+- [bug-light-caller-refused](bug-light-caller-refused.md): Beside a flood, the light caller was refused.
+- [bug-limits-off-at-the-edge](bug-limits-off-at-the-edge.md): Three limits were not what the manual says.
+- [bug-repeated-ids-run-out-of-time](bug-repeated-ids-run-out-of-time.md): A batch that repeats ids hundreds of times gets 503 for its last lines (open).
+- [bug-repost-alerts-as-new](bug-repost-alerts-as-new.md): A `POST` that replaces a post has the cause `new` (open).
+- [bug-source-read-skips-claim](bug-source-read-skips-claim.md): A read of a source gave a position past a claim that its epoch lacked.
+- [bug-stall-lets-flood-in](bug-stall-lets-flood-in.md): After a stall, a flood went in whole.
+- [bug-surge-falls-on-posts](bug-surge-falls-on-posts.md): A surge's cost fell on those who post.
+- [bug-withdrawals-unpriced](bug-withdrawals-unpriced.md): A heap of withdrawals delayed everybody.
 
 ### Streams and changes
 
@@ -502,6 +524,13 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-overlapping-waits](bug-overlapping-waits.md): Waits that overlap stopped `progress`, and shut out new streams.
 - [bug-return-within-a-tick](bug-return-within-a-tick.md): `/v1/changes` did not send a match that left and came back within a tick.
 - [bug-slow-follower-delays-changes](bug-slow-follower-delays-changes.md): A slow log follower put `/v1/changes` 5 s behind, while the cluster said healthy.
+- [bug-catching-up-delays-changes](bug-catching-up-delays-changes.md): Readers of changes that caught up held up those that were in step.
+- [bug-changes-from-now-start-late](bug-changes-from-now-start-late.md): A stream of changes "from now" began late.
+- [bug-first-delta-after-rebuild](bug-first-delta-after-rebuild.md): After a rebuild, a first delta repeated matches that the reader had held all along.
+- [bug-merges-starve-changes](bug-merges-starve-changes.md): Merges of groups kept `progress` from a slow reader of changes.
+- [bug-progress-passes-newcomers](bug-progress-passes-newcomers.md): A `progress` of the changes passed the first matches of newcomers.
+- [bug-slow-link-delays-progress](bug-slow-link-delays-progress.md): Behind a slow link, `progress` was far later than the link.
+- [bug-waits-for-fills-stop-progress](bug-waits-for-fills-stop-progress.md): Waits for fills that overlap stopped `progress`.
 
 ### Matching
 
@@ -517,6 +546,7 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-old-spellings](bug-old-spellings.md): Old subscriptions and posts kept their release's spellings.
 - [bug-one-double-two-numbers](bug-one-double-two-numbers.md): Two spellings of one double were unequal.
 - [bug-signs-after-a-hyphen](bug-signs-after-a-hyphen.md): `visualc++` missed "Visual-C++".
+- [bug-upgrade-changes-long-numbers](bug-upgrade-changes-long-numbers.md): During an upgrade, two copies gave different results for a filter on a long number.
 
 ### Imports
 
@@ -540,6 +570,10 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-sold-listings-stay](bug-sold-listings-stay.md): A nightly load left sold listings live.
 - [bug-stalled-load-undoes-later](bug-stalled-load-undoes-later.md): A load that stalled undid a later one.
 - [bug-unchanged-listings-alert](bug-unchanged-listings-alert.md): A nightly load alerted for listings that had not changed.
+- [bug-last-zero-alerts](bug-last-zero-alerts.md): `72.5` for `72.50` alerted again.
+- [bug-older-load-claims-last](bug-older-load-claims-last.md): A load that waited for its first answer undid a later one.
+- [bug-restore-revives-sold-listings](bug-restore-revives-sold-listings.md): Sold listings that a restore brought back stayed for good.
+- [bug-table-loses-last-rows](bug-table-loses-last-rows.md): A plain table that lost only its last rows passed for whole.
 
 ### Clients and the live page
 
@@ -575,6 +609,16 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-null-key-withdraws-twice](bug-null-key-withdraws-twice.md): JavaScript's `withdraw(id, null)` had no key.
 - [bug-proxy-answer-taken-for-fact](bug-proxy-answer-taken-for-fact.md): A proxy's 404 said that a live post was gone.
 - [bug-resend-after-412](bug-resend-after-412.md): The clients stored a write twice, by answering a 412.
+- [bug-claim-outlives-release](bug-claim-outlives-release.md): A sink would dead-letter everything after a return to 0.4.0.
+- [bug-kafka-consumer-protocol](bug-kafka-consumer-protocol.md): With `group.protocol=consumer`, a rebalance failed the sink's tasks.
+- [bug-kafka-full-store](bug-kafka-full-store.md): The Kafka sink could not free a full store.
+- [bug-kafka-grown-topic](bug-kafka-grown-topic.md): A replay of a topic that has got more partitions brings listings back.
+- [bug-kafka-map-keys](bug-kafka-map-keys.md): The sink mangled a map's keys, and numbers in text.
+- [bug-kafka-merged-topics](bug-kafka-merged-topics.md): A rebalance during an outage skipped records of merged topics.
+- [bug-kafka-old-connector](bug-kafka-old-connector.md): A replaced Kafka connector wrote over its successor.
+- [bug-kafka-wide-poll](bug-kafka-wide-poll.md): A poll of over 200 partitions stopped the sink.
+- [bug-live-post-missed-behind-prefix](bug-live-post-missed-behind-prefix.md): Behind a path prefix, the clients said that a live post was absent.
+- [bug-page-takes-prices-for-text](bug-page-takes-prices-for-text.md): The live page took `1,200` for text.
 
 ### Clocks, expiry and erasure
 
@@ -586,6 +630,9 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-slow-backup-clock](bug-slow-backup-clock.md): A slow clock, or a bad bit, made a converted store expire early.
 - [bug-slow-gateway-clock](bug-slow-gateway-clock.md): One gateway's slow clock removed confirmed posts.
 - [bug-slow-leader-clock](bug-slow-leader-clock.md): The leader's slow clock stopped all expiry, in a healthy cluster.
+- [bug-fast-clock-keeps-posts](bug-fast-clock-keeps-posts.md): A fast clock gives a post too long a lifetime (open).
+- [bug-fast-majority-expires-posts](bug-fast-majority-expires-posts.md): Fast clocks on most of the hosts that were up expired posts early.
+- [bug-restarts-stop-log-erasure](bug-restarts-stop-log-erasure.md): A log node that restarted daily never erased its old feed.
 
 ### Access
 
@@ -616,3 +663,9 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-old-store-out-of-reach](bug-old-store-out-of-reach.md): A store of 0.4.0 counted as out of reach during an upgrade.
 - [bug-store-drain-never-ends](bug-store-drain-never-ends.md): The restart in turn stopped at the first store node.
 - [bug-target-label-silences-alerts](bug-target-label-silences-alerts.md): A scrape target's `node` label silenced the alerts about nodes.
+- [bug-copies-stay-out-of-reach](bug-copies-stay-out-of-reach.md): Copies stayed on a matcher that no gateway could reach.
+- [bug-cut-followers-are-healthy](bug-cut-followers-are-healthy.md): `healthy` did not cover Raft's ports between followers.
+- [bug-deposed-leader-exits](bug-deposed-leader-exits.md): A log node exited as it lost the lead.
+- [bug-hand-over-while-a-node-is-down](bug-hand-over-while-a-node-is-down.md): A late leader handed over while another log node was down.
+- [bug-stalled-twin-starts](bug-stalled-twin-starts.md): A second process under one name started, since it had stalled.
+- [bug-upgraded-log-node-forks](bug-upgraded-log-node-forks.md): Every upgrade from 0.4.0 forked a log node.
