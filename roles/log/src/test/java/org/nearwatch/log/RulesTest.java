@@ -61,7 +61,7 @@ class RulesTest {
   @Test
   void underTheRulesOfTheLastReleaseAnAuditGivesItsDigest() {
     assertThat(new FeedState(new Rules(8, 100), 0).digestOfAll(new WireWriter()))
-        .isEqualTo(L);
+        .isEqualTo(528371206L);
   }
 
   @Test
