@@ -190,7 +190,7 @@ public final class Refiller {
         .figure("refills_queued", wanting.stream().mapToLong(Needs::queued).sum())
         .figure("subscriptions_short", waiting)
         .figure("short_wait_millis", longest);
-    arrears.report(status, now);
+    arrears.report(status, loop.nowMillis());
     if (longest >= LATE_MILLIS) {
       status.trouble(
           Trouble.Harm.LATE,
