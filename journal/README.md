@@ -395,6 +395,7 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-restore-drops-settings](bug-restore-drops-settings.md): A restore on loopback dropped every setting.
 - [bug-up-starts-beside-restored-data](bug-up-starts-beside-restored-data.md): After a restore, `up` started an empty cluster.
 - [bug-backup-blames-the-log](bug-backup-blames-the-log.md): A backup that could not write blamed the log, and its time-out might never come.
+- [bug-bodyless-backup-gets-no-store](bug-bodyless-backup-gets-no-store.md): A backup that lacks a post cannot be given a store (open).
 
 ### The disks of matchers and store nodes
 
@@ -419,6 +420,7 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-scattered-damage-loses-shard](bug-scattered-damage-loses-shard.md): One bad bit in each copy lost a shard.
 - [bug-fetch-without-pause](bug-fetch-without-pause.md): A disk whose reads failed was sent its shard again and again.
 - [bug-unreadable-record-stops-shard](bug-unreadable-record-stops-shard.md): One record that no store node could read stopped backups, repairs and in the end all writes.
+- [bug-scarred-subscribe-stops-restore](bug-scarred-subscribe-stops-restore.md): An unreadable subscribe stops all results after a restore (open).
 
 ### Placement, repairs and lost groups
 
@@ -574,6 +576,7 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-older-load-claims-last](bug-older-load-claims-last.md): A load that waited for its first answer undid a later one.
 - [bug-restore-revives-sold-listings](bug-restore-revives-sold-listings.md): Sold listings that a restore brought back stayed for good.
 - [bug-table-loses-last-rows](bug-table-loses-last-rows.md): A plain table that lost only its last rows passed for whole.
+- [bug-older-load-wins-by-fast-clock](bug-older-load-wins-by-fast-clock.md): A fast clock lets an older load undo a newer one (open).
 
 ### Clients and the live page
 
@@ -669,3 +672,4 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-hand-over-while-a-node-is-down](bug-hand-over-while-a-node-is-down.md): A late leader handed over while another log node was down.
 - [bug-stalled-twin-starts](bug-stalled-twin-starts.md): A second process under one name started, since it had stalled.
 - [bug-upgraded-log-node-forks](bug-upgraded-log-node-forks.md): Every upgrade from 0.4.0 forked a log node.
+- [bug-drop-takes-sound-keys](bug-drop-takes-sound-keys.md): Dropping damaged retry keys drops sound ones too (open).

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.nearwatch.testkit.KnownBug;
 
 /** Which differences between two exports are edits. An apostrophe stands for a double quote. */
 class UnchangedListingsTest {
@@ -84,6 +85,16 @@ class UnchangedListingsTest {
   void aProgramRespellsAWholeColumnAndAnEditOneCell(
       int edits, String name, String monday, String tuesday) throws Exception {
     assertThat(alerts(column(name, monday), column(name, tuesday))).hasSize(edits);
+  }
+
+  @Test
+  @KnownBug(
+      value = "in a file of only the edited rows, one cell passes for a respelled column",
+      failsWith = "[the alerts for an edit]")
+  void anEditIsOneThoughTheFileHasNoOtherRow() throws Exception {
+    assertThat(alerts(column("python", "3.10"), column("python", "3.1")))
+        .as("the alerts for an edit")
+        .hasSize(1);
   }
 
   private static String column(String heading, String cells) {

@@ -30,6 +30,7 @@ import org.nearwatch.feed.SourceId;
 import org.nearwatch.feed.Write;
 import org.nearwatch.feed.WriteFence;
 import org.nearwatch.feed.WriteProtocol;
+import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimWorld;
 
 /** A writer that was replaced cannot write. */
@@ -118,6 +119,21 @@ class FencesTest {
     log.specs().forEach(log::start);
     log.awaitReady();
     assertThat(lookAt("a").ageMillis()).isBetween(hour + 65_000, 2 * hour);
+  }
+
+  @Test
+  @KnownBug(
+      value = "ages go by the entries' time of day, so a jump lets an older job win",
+      failsWith = "[the age of a new job]")
+  void aTimeOfDayThatJumpsAheadMakesNoJobOlder() {
+    raiseLevel();
+    append(
+        new Write(new SourceClaim(SourceId.named("a"), OptionalLong.empty(), 7).toRecord(), null));
+
+    log.addresses().forEach(each -> world.node(each).jumpWallClock(3_600_000));
+    world.runFor(30_000);
+
+    assertThat(lookAt("a").ageMillis()).as("the age of a new job").isLessThan(60_000);
   }
 
   @Test

@@ -211,6 +211,24 @@ class SharedDamageTest {
   }
 
   @Test
+  @KnownBug(
+      value = "every key that the one disk cannot read is dropped",
+      failsWith = "[the position of a retry]")
+  void thatDropsNoKeyWhichAnotherNodeCanRead() throws IOException {
+    rotOnAll(LogCheckpoint.KEYS);
+    machine(leader).kill();
+    machine(leader).disk().flipBit(LogCheckpoint.KEYS + "0".repeat(16), 26050, 4);
+
+    var _ = LostKeys.drop(machine(leader).disk());
+    log.start(leader);
+    log.awaitReady();
+
+    assertThat(log.append(List.of(post("1 0"))).getFirst().position())
+        .as("the position of a retry")
+        .isEqualTo(1001);
+  }
+
+  @Test
   void aRetryIsNoDuplicateAtAPositionThatWasGivenOutTwice() {
     long lostFrom = log.consensus().nextIndex();
     log.append(posts("a", 3));

@@ -1,0 +1,9 @@
+# An unreadable subscribe stops all results after a restore (open)
+
+**Found by** a tester of the store.
+
+**How it showed.** A block with two subscribes was damaged on every store node. After a backup and its restore, all 50 subscriptions got 503. Unsubscribing those two freed the rest.
+
+**Cause.** It was not traced. Probably a rebuild's listing of subscribes fails as a whole at one that cannot be read, and then any rebuild would. Before [backups went on beside such records](bug-unreadable-record-stops-shard.md), there was no backup at all.
+
+No fix was tried, and it has no test yet.
