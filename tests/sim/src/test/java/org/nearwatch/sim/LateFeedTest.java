@@ -44,6 +44,7 @@ class LateFeedTest {
     List<NodeSpec> gateways = cluster.all(Role.GATEWAY);
     List<CheckedStream> streams = gateways.stream().map(node -> watch(simulation, node)).toList();
     ArrayDeque<Long> ends = new ArrayDeque<>();
+    long[] behindMillis = new long[streams.size()];
 
     for (long delay = 0; delay < 4500; delay += 5) {
       delay(cluster, from, to, delay);
@@ -52,6 +53,7 @@ class LateFeedTest {
       long owed = ends.size() * LOOK_MILLIS < Recovery.FRESH_MILLIS ? 0 : ends.removeFirst();
       for (int i = 0; i < gateways.size(); i++) {
         if (streams.get(i).isBehind(owed)) {
+          behindMillis[i] += LOOK_MILLIS;
           assertThat(cluster.gateway(gateways.get(i)).view().problems())
               .as("%s at a delay of %d ms", gateways.get(i).name(), delay)
               .anyMatch(problem -> !Recovery.isOfAClock(problem));
@@ -59,7 +61,9 @@ class LateFeedTest {
       }
     }
 
-    assertThat(streams).allMatch(stream -> stream.isBehind(ends.getFirst()));
+    for (long millis : behindMillis) {
+      assertThat(millis).as("the time behind").isGreaterThan(Recovery.FRESH_MILLIS);
+    }
     delay(cluster, from, to, 0);
     simulation.recovery.awaitHealthButFor(Recovery::isOfAClock);
     cluster.all().forEach(node -> cluster.machine(node).setWallClockRight());

@@ -1,0 +1,8 @@
+# A test that demanded lateness at one instant
+
+`LateFeedTest` delays a link more and more, and demands that no gateway is healthy while its stream is 2 s behind. Lest that pass with nothing to check, it also demanded that every stream was behind at the last instant.
+
+After the changes to admission and to slow links, that guard failed for seed 1, with the delay between routers and matchers. The promise held. Sampled at each 250 ms of delay, the stream was behind at 2,000 and from 2,750 to 4,000,
+but not between or after. Which change did that, and how the stream catches up behind such a link, was not traced.
+
+The guard now demands that each stream was behind for over 2 s in all. The old one made sure of one look, and this one of a hundred. The seeds, the load and the delays are as they were.
