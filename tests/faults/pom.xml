@@ -35,7 +35,7 @@
       <artifactId>nearwatch-testkit</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
-      <!-- Only for @KnownBug. These tests share no code with the nodes. -->
+      <!-- Only for @KnownBug and Freezer. These tests share no code with the nodes. -->
       <exclusions>
         <exclusion>
           <groupId>*</groupId>

@@ -65,8 +65,8 @@ class ElectionsTest {
       log.write(100);
       log.awaitReady(0, 1, 2);
       // Frozen nodes refuse nothing, so each of the third's rounds lasts its whole time-out.
-      log.signal(0, "STOP");
-      log.signal(2, "STOP");
+      log.freeze(0);
+      log.freeze(2);
       Innards middle = new Innards(log.host(1));
       Peer earlier = Peer.founder(log.spec.nodes().get(0));
       Peer later = Peer.founder(log.spec.nodes().get(2));

@@ -54,21 +54,21 @@ class ForgetfulDiskTest {
       int deposed = log.awaitReady(0, 1, 2);
       int forgetful = (deposed + 1) % 3;
       int witness = (deposed + 2) % 3;
-      log.signal(deposed, "STOP");
-      log.signal(forgetful, "STOP");
+      log.freeze(deposed);
+      log.freeze(forgetful);
       Path old = log.copyDisk(forgetful);
-      log.signal(forgetful, "CONT");
+      log.thaw(forgetful);
       log.write(100);
 
-      log.signal(witness, "STOP");
+      log.freeze(witness);
       log.stop(forgetful);
       log.restore(forgetful, old);
       log.start(forgetful);
-      log.signal(deposed, "CONT");
+      log.thaw(deposed);
       assertNoWriteIsTaken(log);
       assertThat(log.figure(forgetful, "raft_at_gate")).isOne();
 
-      log.signal(witness, "CONT");
+      log.thaw(witness);
       log.awaitReady(0, 1, 2);
       log.assertNothingLost(0, 0, 1, 2);
     }
@@ -186,9 +186,9 @@ class ForgetfulDiskTest {
     log.recover(A, Set.of("log-1", "log-2"));
     log.spawn(A, List.of(), List.of("-Xmx256m", "-XX:TieredStopAtLevel=1"));
     log.awaitReady(A);
-    log.signal(A, "STOP");
+    log.freeze(A);
     Path image = log.copyDisk(A);
-    log.signal(A, "CONT");
+    log.thaw(A);
     return image;
   }
 

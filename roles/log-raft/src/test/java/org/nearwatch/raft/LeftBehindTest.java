@@ -72,13 +72,13 @@ class LeftBehindTest {
     log.write(10);
     log.awaitReady(0, 1, 2);
     log.stop(0);
-    log.signal(1, "STOP");
-    log.signal(2, "STOP");
+    log.freeze(1);
+    log.freeze(2);
     log.startWithout(0, Set.of("log-1", "log-2"));
     log.awaitReady(0);
     log.stop(0);
     log.startAfresh();
-    log.signal(1, "CONT");
-    log.signal(2, "CONT");
+    log.thaw(1);
+    log.thaw(2);
   }
 }

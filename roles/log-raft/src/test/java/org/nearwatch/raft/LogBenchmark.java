@@ -187,7 +187,7 @@ final class LogBenchmark {
 
   private double harm(String how, int leader) throws IOException, InterruptedException {
     if (how.equals("freeze") || how.equals("power")) {
-      log.signal(leader, "STOP");
+      log.freeze(leader);
     }
     if (how.equals("power")) {
       Thread.sleep(13_000);
@@ -202,7 +202,7 @@ final class LogBenchmark {
     Thread.sleep(2000);
     long began = System.nanoTime();
     if (how.equals("freeze")) {
-      log.signal(leader, "CONT");
+      log.thaw(leader);
     } else {
       spawn(leader);
     }

@@ -46,6 +46,7 @@ import org.nearwatch.log.LogPoint;
 import org.nearwatch.log.Samples;
 import org.nearwatch.log.Tail;
 import org.nearwatch.runtime.NodeRuntime;
+import org.nearwatch.testkit.Freezer;
 
 /** Log nodes on Ratis and loopback, numbered from 0, and a record of all they acknowledged. */
 final class RealLog implements Closeable {
@@ -219,10 +220,13 @@ final class RealLog implements Closeable {
     watch(node);
   }
 
-  void signal(int node, String name) throws IOException, InterruptedException {
-    String pid = Long.toString(processes.get(node).pid());
-    assertThat(new ProcessBuilder("sh", "-c", "kill -" + name + " " + pid).start().waitFor())
-        .isZero();
+  void freeze(int node) throws IOException, InterruptedException {
+    Freezer.freeze(processes.get(node).pid());
+    watch(node);
+  }
+
+  void thaw(int node) throws IOException, InterruptedException {
+    Freezer.thaw(processes.get(node).pid());
     watch(node);
   }
 

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nearwatch.client.Nearwatch;
 import org.nearwatch.client.Post;
+import org.nearwatch.testkit.Freezer;
 
 /** A withdrawn post stays away, whatever a client or a Connect worker had under way before. */
 class LateWritersIT {
@@ -71,13 +72,13 @@ class LateWritersIT {
       proxy.hold(request -> request.contains(inHeldRequests), 0);
       Process first = kafka.startWorker(Kafka.manualsSink(proxy.url()) + sink);
       await("the worker's request", proxy::holdsAny);
-      Programs.run("sh", "-c", "kill -STOP " + first.pid());
+      Freezer.freeze(first.pid());
       Process second = kafka.startWorker(Kafka.manualsSink(url) + sink);
       producer.send(new ProducerRecord<>(topic, topic, null)).get();
       await("the tombstone", () -> Kafka.committed(admin, topic) == 2);
 
       proxy.release();
-      Programs.run("sh", "-c", "kill -CONT " + first.pid());
+      Freezer.thaw(first.pid());
       await("the first worker to end its poll and rejoin", () -> members(admin, topic) == 2);
       assertThat(client.livePost(topic)).isEmpty();
 

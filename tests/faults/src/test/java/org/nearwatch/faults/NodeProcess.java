@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.nearwatch.faults.aim.LocalNode;
+import org.nearwatch.testkit.Freezer;
 
 /** What else can happen to a node's process and its disk. */
 final class NodeProcess extends LocalNode {
@@ -28,11 +29,11 @@ final class NodeProcess extends LocalNode {
   }
 
   void pause() throws Exception {
-    run("sh", "-c", "kill -STOP " + pid());
+    Freezer.freeze(pid());
   }
 
   void resume() throws Exception {
-    run("sh", "-c", "kill -CONT " + pid());
+    Freezer.thaw(pid());
   }
 
   /** Copies the disk as a crash at this moment would leave it. */
