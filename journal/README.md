@@ -640,6 +640,7 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-fast-majority-expires-posts](bug-fast-majority-expires-posts.md): Fast clocks on most of the hosts that were up expired posts early.
 - [bug-restarts-stop-log-erasure](bug-restarts-stop-log-erasure.md): A log node that restarted daily never erased its old feed.
 - [bug-expired-posts-after-outage](bug-expired-posts-after-outage.md): After an outage of the store, streams get posts that have expired (open).
+- [bug-checker-owes-an-expired-post](bug-checker-owes-an-expired-post.md): The fault tests' checker demanded a result for a post that came expired.
 
 ### Access
 

@@ -172,7 +172,7 @@ final class ResultPromises {
         if (isHeld(truth, stream, id)) {
           hold.accept(id, stream.knownAt());
           // The client may hold any result up to the floor, so a change by then is owed.
-          if (truth.nextChange(id, stream.knownAt())
+          if (truth.nextChangeToShow(id, stream.knownAt())
               <= floor(truth, stream.floor(), stream.sentNanos())) {
             heldAsOf.remove(id);
           }

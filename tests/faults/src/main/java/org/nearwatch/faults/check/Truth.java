@@ -32,6 +32,7 @@ final class Truth {
   /** Where each post that has left was removed, by its position. */
   private final Map<Long, Long> removedAt = new HashMap<>();
 
+  private final Map<Long, Long> expiredAtOnce = new HashMap<>();
   private final Map<String, Long> endedBy = new HashMap<>();
   private final NavigableMap<Long, Long> highestSeen = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
   private final Map<String, Changes> changes = new ConcurrentHashMap<>();
@@ -58,6 +59,9 @@ final class Truth {
     Stream.concat(events(), history.changes.stream().flatMap(stream -> stream.events().stream()))
         .forEach(event -> seen(event.atNanos(), event.position()));
     history.removals.forEach(removal -> removedAt.putIfAbsent(removal.post(), removal.position()));
+    history.removals.stream()
+        .filter(each -> each.reason().equals("expired") && each.position() <= each.post() + 2)
+        .forEach(each -> expiredAtOnce.put(each.post(), each.position()));
 
     stored = posts(firstAcks.keySet().stream());
     perhapsStored =
@@ -126,6 +130,18 @@ final class Truth {
   /** The first position after this one at which the result is another, or is no more. */
   long nextChange(String id, long position) {
     return changes(id).nextAfter(position, endedBy(id));
+  }
+
+  /**
+   * The same, but for posts that came expired. Their removes follow at once, or after a put's note,
+   * and no client is shown a position in between.
+   */
+  long nextChangeToShow(String id, long position) {
+    long next = nextChange(id, position);
+    Long gone = expiredAtOnce.get(next);
+    return gone != null && result(id, gone).equals(result(id, position))
+        ? nextChangeToShow(id, gone)
+        : next;
   }
 
   /** Whether its last change by a position was of a kind after which it may wait for the store. */

@@ -93,6 +93,25 @@ class RemovalPromisesTest {
     assertThat(keeps(history, Promises.PROGRESS_HIDES_NO_CHANGE)).isFalse();
   }
 
+  @Test
+  void aResumeOwesNothingForAPostThatCameExpired() {
+    assertThat(mayResumeAcross(new Removal(5, "near", 3, "expired"))).isTrue();
+    assertThat(mayResumeAcross(new Removal(6, "near", 3, "expired"))).as("swept").isFalse();
+    assertThat(mayResumeAcross(new Removal(5, "near", 3, "withdrawn"))).as("sold").isFalse();
+  }
+
+  private static boolean mayResumeAcross(Removal ofNear) {
+    RunHistory history = new RunHistory();
+    acknowledge(history, 2, ID, SUBSCRIBE);
+    acknowledge(history, 3, "near", new ClientWrite.Put("b", NEAR.post(), Instant.EPOCH));
+    history.removals.add(ofNear);
+    List<Event> events = List.of(new Event.Progress(200, 6));
+    history.streams.add(
+        new RunHistory.Stream(
+            URI.create("http://gateway"), List.of(ID), 200, 300, 6, 2, events, false));
+    return keeps(history, Promises.PROGRESS_HIDES_NO_CHANGE);
+  }
+
   /** For a client that has been sent only the first result. */
   private static boolean mayProgress(long... positions) {
     RunHistory history = history(Instant.EPOCH, REPLACED, WITHDRAWN, EXPIRED);
