@@ -9,3 +9,5 @@ The guard now demands that each stream was behind for over 2 s in all. The old o
 
 A reviewer found that no full replacement: nothing demanded lateness at the longest delay, and results that are not behind there may mean that admission holds up too many writes. The feed did grow about half as fast by the end.
 So the old demand stays too, and its one failing case is `theOneOtherCaseEndsBehindToo`, which is expected to fail.
+
+The reviewer was right: [gateways took the delay for a queue](bug-restart-refuses-writes.md). All nine cases now meet both demands.

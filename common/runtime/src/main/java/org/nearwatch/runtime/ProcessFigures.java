@@ -65,7 +65,7 @@ public final class ProcessFigures implements Node {
             .mapToLong(usage -> usage.getUsed())
             .sum();
     status
-        .figure("uptime_seconds", ManagementFactory.getRuntimeMXBean().getUptime() / 1e3)
+        .figure(Signal.UPTIME_SECONDS, ManagementFactory.getRuntimeMXBean().getUptime() / 1e3)
         .figure(Signal.CPU_SECONDS_TOTAL, system.getProcessCpuTime() / 1e9)
         .figure(Signal.MACHINE_CORES, machineCores)
         .figure(Signal.LOOP_CPU_SECONDS_TOTAL, loop.cpuNanos() / 1e9)

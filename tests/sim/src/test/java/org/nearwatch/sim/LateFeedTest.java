@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -17,7 +16,6 @@ import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.delivery.Watching;
 import org.nearwatch.gateway.GatewayNode;
-import org.nearwatch.testkit.KnownBug;
 
 /** {@code healthy} turns before a stream is 2 s behind, and does not turn in a sound cluster. */
 class LateFeedTest {
@@ -37,25 +35,6 @@ class LateFeedTest {
   @ParameterizedTest(name = "seed {0}, {1} to {2}")
   @MethodSource("lateLinks")
   void noGatewayIsHealthyWhileItsStreamIsTwoSecondsBehind(long seed, Role from, Role to) {
-    boolean endedBehind = delayMoreAndMore(seed, from, to);
-
-    if (seed != 1 || from != Role.ROUTER) {
-      assertThat(endedBehind).as("behind at the longest delay").isTrue();
-    }
-  }
-
-  @Test
-  @KnownBug(
-      value = "for no known cause, no result is behind a link of 4.5 s, so writes may be held up",
-      failsWith = "[behind at the longest delay]")
-  void theOneOtherCaseEndsBehindToo() {
-    assertThat(delayMoreAndMore(1, Role.ROUTER, Role.MATCHER))
-        .as("behind at the longest delay")
-        .isTrue();
-  }
-
-  /** Checks health throughout, and says whether every stream was behind at the longest delay. */
-  private static boolean delayMoreAndMore(long seed, Role from, Role to) {
     Simulation simulation = new Simulation(seed);
     Cluster cluster = simulation.cluster;
     simulation.calm();
@@ -85,12 +64,13 @@ class LateFeedTest {
     for (long millis : behindMillis) {
       assertThat(millis).as("the time behind").isGreaterThan(Recovery.FRESH_MILLIS);
     }
-    boolean endedBehind = streams.stream().allMatch(stream -> stream.isBehind(ends.getFirst()));
+    assertThat(streams)
+        .as("behind at the longest delay")
+        .allMatch(stream -> stream.isBehind(ends.getFirst()));
     delay(cluster, from, to, 0);
     simulation.recovery.awaitHealthButFor(Recovery::isOfAClock);
     cluster.all().forEach(node -> cluster.machine(node).setWallClockRight());
     simulation.recovery.awaitHealth();
-    return endedBehind;
   }
 
   @ParameterizedTest

@@ -14,6 +14,9 @@ public enum Signal {
   NAME_TURN,
   /** Its time of day, by which one host checks another's clock. */
   CLOCK_MILLIS,
+
+  /** How long the process has run. */
+  UPTIME_SECONDS,
   /** How many log nodes its cluster file has. */
   LOG_NODES_LISTED,
   MACHINE_CORES,

@@ -72,6 +72,10 @@ final class Account {
     return pool == null ? this : pool;
   }
 
+  boolean isToken() {
+    return pool == null;
+  }
+
   /** Takes the estimate of a piece that is sent, or less that of one that is matched. */
   void owe(double estimateMillis, int pieces) {
     sent += Math.max(0, estimateMillis);

@@ -46,6 +46,12 @@ final class Allowance {
   /** That limit while most groups are late. It is well within the time that a read may wait. */
   private static final double LONGEST_COMMON_QUEUE_MILLIS = 3000;
 
+  /**
+   * So few writes cannot fill a network, which is the load that no bill shows. If they are late and
+   * not dear, they are delayed on the way, and letting fewer in would not make them less late.
+   */
+  private static final int SHORT_QUEUE_POSITIONS = 10_000;
+
   /** So one large batch is stored whole, also by a cluster that has just started. */
   private static final double LONGEST_FINISH_MILLIS = 10_000;
 
@@ -74,6 +80,7 @@ final class Allowance {
   private double promptWrites;
 
   private long overloadMillis;
+  private boolean isRestarting;
 
   Allowance(ShareLedger ledger, WriterCount writers) {
     this.writers = writers;
@@ -84,6 +91,7 @@ final class Allowance {
   void read(Roster roster) {
     billing.read(roster);
     writers.read(roster);
+    isRestarting = Restarts.areUnderWay(roster);
   }
 
   private boolean hasOneWriter() {
@@ -120,7 +128,8 @@ final class Allowance {
             (double) ledger.queuedWrites() / (double) Math.max(1, queue.length()), LEAST_PART, 1);
     // A queue that will take much less than its oldest write has waited is left from a fault.
     double leftOver = SURE_SHARE_ALONE * lagMillis;
-    boolean mostAreLate = queue.isFull() && headway.medianGroupMillis() > LONGEST_WAY_MILLIS;
+    boolean mostAreLate =
+        queue.isFull() && !isShort() && headway.medianGroupMillis() > LONGEST_WAY_MILLIS;
     overloadMillis =
         mostAreLate && queueMillis(queue.length()) > leftOver ? headway.medianGroupMillis() : 0;
     mostWrites = part * queue.mostPositions(Math.max(leftOver, LONGEST_QUEUE_MILLIS));
@@ -135,6 +144,10 @@ final class Allowance {
         FIRST_TRUST_MILLIS
             * Math.max(1, part * StrictMath.pow(2, lagMillis / TRUST_DOUBLES_MILLIS));
     level = fairLevel();
+  }
+
+  private boolean isShort() {
+    return queue.length() < SHORT_QUEUE_POSITIONS;
   }
 
   /** The largest debt, once the largest are cut to one size at which all fit in the budget. */
@@ -196,6 +209,25 @@ final class Allowance {
   /** Whether a writer would still need under half of the time, however small the budget is. */
   boolean isSure(Account account, double millis) {
     return account.writer().debt() + millis <= LONGEST_WAY_MILLIS + SURE_SHARE * part * lagMillis;
+  }
+
+  /**
+   * Whether a restart keeps callers waiting, and not their own writes. If it were those, holding
+   * them would have ended the lag, and what waits would take the nodes longer than it has waited.
+   */
+  boolean isRestartToBlame(Submission request, double waitingMillis) {
+    double movingMillis = lagMillis - (double) ledger.standstillMillis(reviewedAtMillis);
+    double sureMillis = SURE_SHARE * lagMillis;
+    boolean wouldDelayAnotherToken =
+        !hasOneWriter()
+            && request.account().isToken()
+            && (ledger.debt() + request.restMillis()) * writers.gateways() > sureMillis;
+    return isRestarting
+        && lagMillis > LONGEST_WAY_MILLIS
+        && !wouldDelayAnotherToken
+        && (queueTakes(request.rest().size()) || (isShort() && movingMillis < LONGEST_QUEUE_MILLIS))
+        && (ledger.debt() + waitingMillis) * writers.gateways()
+            <= FairShare.PATIENCE_MILLIS + sureMillis;
   }
 
   /** Whether the feed's queue has room for so many more of this gateway's writes. */

@@ -143,7 +143,7 @@ public final class FairShare {
   /** To be called a few times a second. */
   public void read(Roster roster) {
     allowance.read(roster);
-    pace.read(roster);
+    pace.read(roster, writers.gateways());
     ledger.reprice(loop.nowMillis());
     review();
   }
@@ -252,7 +252,10 @@ public final class FairShare {
     }
     waiting.values().removeIf(Queue::isEmpty);
     paced.retainAll(waiting.keySet());
-    overdue.forEach(this::settle);
+    if (!overdue.isEmpty()) {
+      double wantedMillis = wantedMillis(overdue);
+      overdue.forEach(request -> settle(request, wantedMillis));
+    }
     reviewSoon();
   }
 
@@ -284,17 +287,23 @@ public final class FairShare {
         || mayBeAbandoned.test(loop.nowMillis() - request.beganMillis());
   }
 
-  private void settle(Submission request) {
+  /** What is left of these requests and of all that wait. */
+  private double wantedMillis(List<Submission> overdue) {
+    return andAllThatWait(overdue).mapToDouble(Submission::restMillis).sum();
+  }
+
+  private void settle(Submission request, double wantedMillis) {
     if (isAbandoned(request)) {
       request.end(UNKNOWN);
-    } else if (mayFinish(request) && request.account().unansweredBytes < UNANSWERED_BYTES) {
+    } else if (mayFinish(request, wantedMillis)
+        && request.account().unansweredBytes < UNANSWERED_BYTES) {
       sendPiece(request, Double.POSITIVE_INFINITY, request.rest().size());
     } else {
       request.end(OVER_SHARE);
     }
   }
 
-  private boolean mayFinish(Submission request) {
+  private boolean mayFinish(Submission request, double wantedMillis) {
     int rest = request.rest().size();
     double millis = request.millisFrom(request.outcomes().size());
     if (!request.outcomes().isEmpty() && waiting.isEmpty() && allowance.mayFinish(rest, millis)) {
@@ -303,7 +312,8 @@ public final class FairShare {
       return false;
     }
     Account account = request.account();
-    if (allowance.isSure(account, millis) && isFarLighterThanAnother(request)) {
+    if ((allowance.isSure(account, millis) && isFarLighterThanAnother(request))
+        || allowance.isRestartToBlame(request, wantedMillis)) {
       return true;
     }
     return allowance.queueTakes(rest)
@@ -311,9 +321,13 @@ public final class FairShare {
         : account.takeOverdraft(Math.max(millis, allowance.queueMillis(rest)), loop.nowMillis());
   }
 
+  private Stream<Submission> andAllThatWait(List<Submission> requests) {
+    return Stream.concat(requests.stream(), waiting.values().stream().flatMap(Queue::stream));
+  }
+
   private boolean isFarLighterThanAnother(Submission request) {
     Map<Long, Double> wanted = new HashMap<>();
-    Stream.concat(Stream.of(request), waiting.values().stream().flatMap(Queue::stream))
+    andAllThatWait(List.of(request))
         .forEach(each -> wanted.merge(each.writer().id(), each.millis(), Double::sum));
     return FAR_HEAVIER * wanted.getOrDefault(request.writer().id(), 0.0)
         < Collections.max(wanted.values());
@@ -369,7 +383,7 @@ public final class FairShare {
         || outcomes.getLast().stopsLaterWrites()) {
       request.end(outcomes.getLast());
     } else if (isOverdue(request)) {
-      settle(request);
+      settle(request, wantedMillis(List.of(request)));
     } else {
       offer(request);
     }

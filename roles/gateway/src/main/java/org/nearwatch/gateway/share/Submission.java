@@ -36,6 +36,11 @@ record Submission(
     return account.price() * estimate;
   }
 
+  /** About what the unanswered ones cost. */
+  double restMillis() {
+    return millis() * (writes.size() - outcomes.size()) / writes.size();
+  }
+
   /** What its writes cost, from one of them on. */
   double millisFrom(int first) {
     return account.price() * writes.stream().skip(first).mapToDouble(Estimate::millis).sum();

@@ -3,8 +3,6 @@ package org.nearwatch.gateway.share;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.nearwatch.core.cluster.NodeStatus;
-import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.record.Records;
@@ -47,15 +45,11 @@ final class SubscribePace {
     reviewedAtMillis = nowMillis;
   }
 
-  void read(Roster roster) {
-    List<NodeStatus> all =
+  void read(Roster roster, int writingGateways) {
+    gateways = writingGateways;
+    isCrowdedElsewhere =
         roster.sightings().values().stream()
-            .filter(each -> each.up() && each.status().node().role() == Role.GATEWAY)
-            .map(Roster.Sighting::status)
-            .filter(each -> each.writer() != NodeStatus.NO_WRITER)
-            .toList();
-    gateways = Math.max(1, all.size());
-    isCrowdedElsewhere = all.stream().anyMatch(each -> each.get(Signal.POSTS_CROWDED_OUT) > 0);
+            .anyMatch(each -> each.up() && each.status().get(Signal.POSTS_CROWDED_OUT) > 0);
     debtors.read(roster, gateways);
   }
 
@@ -88,12 +82,12 @@ final class SubscribePace {
           if (isCrowded() || isCrowdedElsewhere || isOverloaded) {
             valves.newcomers.shut(millis, churn);
           } else {
-            valves.newcomers.open(millis);
+            valves.newcomers.open(millis, churn);
           }
           if (debtors.has(writer)) {
             valves.fills.shut(millis, LEAST_FILLS_A_MILLI);
           } else {
-            valves.fills.open(millis);
+            valves.fills.open(millis, LEAST_FILLS_A_MILLI);
           }
         });
   }

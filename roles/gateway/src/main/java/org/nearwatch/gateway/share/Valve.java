@@ -35,20 +35,23 @@ final class Valve {
     hasHeld |= credit < reserve + 1 + trickle * millis;
   }
 
-  /** Counts some time in which it is open. */
-  void open(double millis) {
+  /** Counts some time in which it is open, and so passes no less than the trickle. */
+  void open(double millis, double trickle) {
     if (hasHeld) {
       rate = Math.max(1, passed) / (MEMORY_MILLIS + shutMillis);
     }
     hasHeld = false;
     shutMillis = 0;
     passed *= MEMORY_MILLIS / (MEMORY_MILLIS + millis);
-    rate = Math.min(WIDE_OPEN, rate * StrictMath.pow(2, millis / DOUBLES_MILLIS));
+    rate = Math.clamp(rate * StrictMath.pow(2, millis / DOUBLES_MILLIS), trickle, WIDE_OPEN);
     earn(millis, rate);
   }
 
   private void earn(double millis, double atRate) {
+    double before = reserve;
     reserve = atRate * FeedQueue.LONGEST_WAY_MILLIS / 2;
+    // Or bulk would stop each time that it opens, until the larger reserve is earned.
+    credit += Math.max(0, reserve - before);
     credit = Math.min(credit + atRate * millis, Math.max(leastBurst, 2 + 2 * reserve));
   }
 

@@ -1,5 +1,6 @@
 package org.nearwatch.gateway.share;
 
+import java.util.Arrays;
 import java.util.List;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Roster;
@@ -31,6 +32,7 @@ final class WriterCount {
   }
 
   private long elsewhere = NodeStatus.NO_WRITER;
+  private int gateways = 1;
   private long last = NodeStatus.NO_WRITER;
   private long lastUntilMillis = Long.MIN_VALUE;
   private long otherUntilMillis = Long.MIN_VALUE;
@@ -55,11 +57,19 @@ final class WriterCount {
   }
 
   void read(Roster roster) {
-    elsewhere =
+    long[] all =
         roster.sightings().values().stream()
             .filter(Roster.Sighting::up)
             .mapToLong(each -> each.status().writer())
-            .reduce(NodeStatus.NO_WRITER, WriterCount::together);
+            .filter(writer -> writer != NodeStatus.NO_WRITER)
+            .toArray();
+    elsewhere = Arrays.stream(all).reduce(NodeStatus.NO_WRITER, WriterCount::together);
+    gateways = Math.max(1, all.length);
+  }
+
+  /** How many have a writer. */
+  int gateways() {
+    return gateways;
   }
 
   /** This gateway's, as {@link NodeStatus#writer} has it. */

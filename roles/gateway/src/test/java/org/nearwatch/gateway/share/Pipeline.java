@@ -12,6 +12,7 @@ import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Roster;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.record.Records;
@@ -58,8 +59,12 @@ final class Pipeline {
       return queue.isEmpty() ? 0 : loop.nowMillis() - queue.getFirst().ackedAtMillis();
     }
 
+    private boolean hasWork() {
+      return !queue.isEmpty() && lagMillis() >= wayMillis;
+    }
+
     private void workOn() {
-      if (queue.isEmpty()) {
+      if (!hasWork()) {
         return;
       }
       worstLagMillis = Math.max(worstLagMillis, lagMillis());
@@ -67,7 +72,7 @@ final class Pipeline {
       if (speed > 0 && billsShowTheLoad) {
         worked.add(matched + 1);
       }
-      for (double left = speed * partOfSpeed; left > 0 && !queue.isEmpty(); ) {
+      for (double left = speed * partOfSpeed; left > 0 && hasWork(); ) {
         Work work = queue.getFirst();
         double needed = restMillis > 0 ? restMillis : work.millisEach();
         restMillis = needed - left;
@@ -111,6 +116,12 @@ final class Pipeline {
 
   /** How long the best copy works before it tells its position. */
   int stepMillis;
+
+  /** How long a write is on its way from the log to the copies, however few there are. */
+  int wayMillis;
+
+  /** How long the first matcher's process has run. */
+  int uptimeSeconds = 86_400;
 
   int idleMatchers;
   boolean billsShowTheLoad = true;
@@ -174,6 +185,7 @@ final class Pipeline {
     for (Copy copy : copies) {
       all.add(node("copy" + all.size(), Role.MATCHER).bills(copy.closeBill()));
     }
+    all.getFirst().figure(Signal.UPTIME_SECONDS, uptimeSeconds);
     for (int i = 0; i < idleMatchers; i++) {
       Bill none = new Bill(last.number(), REPORT_MILLIS, 0, new long[0]);
       all.add(node("m" + i, Role.MATCHER).bills(List.of(none)));

@@ -1,0 +1,96 @@
+package org.nearwatch.gateway.share;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nearwatch.gateway.share.Pipeline.Poster;
+
+/** Nobody is refused for a lag that comes from a restart or a delay, and a flood still is. */
+class RestartSharesTest {
+  private Pipeline pipeline = new Pipeline(2);
+
+  /** Sends 200 writes a second in small batches, and 400 at once every 5 s. */
+  private Poster modestly(Poster poster) {
+    pipeline.loop.every(80, () -> poster.send(16, _ -> {}));
+    pipeline.loop.every(5000, () -> poster.send(400, _ -> {}));
+    return poster.withoutKey();
+  }
+
+  /** The writers need 6% of a warm matcher, and up to 84% of the cold one. */
+  @ParameterizedTest
+  @CsvSource({
+    "0.07, 600, 0",
+    "0.1, 600, 1500",
+    "0.1, 100, 4000",
+    "0.15, 100, 4000",
+    "0.15, 300, 8000"
+  })
+  void aRestartRefusesNoWriterThatTheNodesCanKeepUpWith(double speed, int log, int way) {
+    Poster subscribes = modestly(pipeline.subscriber(0.2));
+    Poster posts = pipeline.poster(300, 0.05).withoutKey().steadily(50);
+    pipeline.run(20);
+
+    pipeline.uptimeSeconds = 10;
+    pipeline.speed = speed;
+    pipeline.logMillis = log;
+    pipeline.wayMillis = way;
+    pipeline.run(30);
+    pipeline.speed = 1;
+    pipeline.wayMillis = 0;
+    pipeline.run(30);
+
+    assertThat(subscribes.refused + posts.refused).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3500, 4500, 6000})
+  void aLongWayToIdleMatchersRefusesNobody(int wayMillis) {
+    Poster posts = modestly(pipeline.poster(60, 0.05));
+    pipeline.run(10);
+
+    for (; pipeline.wayMillis < wayMillis; pipeline.wayMillis += 250) {
+      pipeline.run(1);
+    }
+    pipeline.run(60);
+
+    assertThat(posts.refused).isZero();
+  }
+
+  /** The other caller leaves time for 700 of the flood's posts a second. */
+  @ParameterizedTest
+  @CsvSource({"1, 800", "1, 1000", "1, 5000", "2, 800", "8, 800", "8, 5000"})
+  void aFloodDuringARestartIsRefusedAndLeavesOthersFresh(int gateways, int aSecond) {
+    pipeline = new Pipeline(gateways);
+    pipeline.uptimeSeconds = 10;
+    Poster other = pipeline.poster(60, 0.015).steadily(20_000);
+    pipeline.run(10);
+
+    Poster flood = pipeline.poster(900, 1).steadily(aSecond);
+    pipeline.run(8);
+    other.forget();
+    pipeline.run(90);
+
+    assertThat(other.worstMillis).isLessThan(2000);
+    assertThat(other.refused).isZero();
+    assertThat(flood.refused).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aValveThatOpensPassesNoFewerThanWhileItWasShut(boolean hasHeld) {
+    Valve valve = new Valve(0);
+    if (hasHeld) {
+      valve.shut(10_000, 0.001);
+      valve.pass(valve.room(false));
+      valve.shut(10, 0.001);
+    }
+    valve.shut(500, 3);
+    int whileShut = valve.room(true);
+
+    valve.open(50, 3);
+
+    assertThat(valve.room(true)).isGreaterThanOrEqualTo(whileShut);
+  }
+}
