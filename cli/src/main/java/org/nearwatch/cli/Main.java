@@ -12,6 +12,8 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.concurrent.CompletionException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.nearwatch.cli.cluster.BackupCommand;
 import org.nearwatch.cli.cluster.DemoCommand;
 import org.nearwatch.cli.cluster.KeysCommand;
@@ -73,6 +75,9 @@ public final class Main {
           OperatorCommand.DismissLoss.class,
           HelpCommand.class);
 
+  /** The option, also with a slip of the hand, and its value. */
+  private static final Pattern TOKEN = Pattern.compile("(?i)-tok\\w*[= ]+(\\S+)");
+
   private Main() {}
 
   public static void main(String[] args) {
@@ -111,11 +116,19 @@ public final class Main {
     if (args.length == 0) {
       command.usage(err);
     } else {
-      err.println("nearwatch: " + mistake.getMessage());
+      err.println("nearwatch: " + withoutTokens(String.valueOf(mistake.getMessage()), args));
       UnmatchedArgumentException.printSuggestions(mistake, err);
       err.println("See `" + command.getCommandSpec().qualifiedName() + " --help`.");
     }
     return command.getCommandSpec().exitCodeOnInvalidInput();
+  }
+
+  /** The parser quotes the words that it cannot place, and jobs' errors go to shared logs. */
+  private static String withoutTokens(String message, String[] args) {
+    for (Matcher given = TOKEN.matcher(String.join(" ", args)); given.find(); ) {
+      message = message.replace(given.group(1) + "'", "[token]'");
+    }
+    return message;
   }
 
   /** A mistake of the user's or the machine's gets one line; a bug gets its stack trace. */

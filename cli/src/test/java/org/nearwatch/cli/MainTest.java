@@ -43,4 +43,22 @@ class MainTest {
     assertThat(err.toString().lines()).hasSizeLessThan(4);
     assertThat(folder).isEmptyDirectory();
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--token SECRET status",
+    "--token=SECRET status",
+    "stauts --token SECRET",
+    "status --tokn SECRET",
+    "status --token SECRET --token SECRET",
+    "status --url --token=SECRET",
+    "keys --token SECRET dir",
+  })
+  void aMistakeRepeatsNoToken(String command) {
+    StringWriter err = new StringWriter();
+    String[] args = command.split(" ", -1);
+    assertThat(Main.commandLine(args, List.of()).setErr(new PrintWriter(err)).execute(args))
+        .isEqualTo(2);
+    assertThat(err.toString()).startsWith("nearwatch: ").doesNotContain("SECRET");
+  }
 }
