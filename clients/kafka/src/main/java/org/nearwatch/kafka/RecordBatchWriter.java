@@ -40,6 +40,8 @@ record RecordBatchWriter(
       for (Sent next = sent.poll(); next != null; next = sent.poll()) {
         try {
           next.receipt().get();
+          next.records().removeLast();
+          next.records().forEach(this::reportIfNoPost);
         } catch (ExecutionException e) {
           onBad.accept(next.records().removeLast(), faultOfTheRecord(e));
           if (!next.records().isEmpty()) {
@@ -50,6 +52,17 @@ record RecordBatchWriter(
     } finally {
       // The partitions may go to another task next, which no write of this one may follow.
       sent.forEach(each -> each.receipt().handle((receipt, failure) -> true).join());
+    }
+  }
+
+  /** For a record that is not sent, since a later one has replaced it. */
+  private void reportIfNoPost(SinkRecord record) {
+    try {
+      if (record.value() != null) {
+        fields.postOf(record.value());
+      }
+    } catch (DataException e) {
+      onBad.accept(record, e);
     }
   }
 

@@ -83,6 +83,24 @@ class NearwatchSinkTaskTest {
     assertThat(worker.badOffsets).containsExactly(12L, 12L);
   }
 
+  @Test
+  void aRecordThatIsNoPostIsReportedEvenIfALaterOneReplacesIt() {
+    List<SinkRecord> poll = records("", "old", "good");
+    poll.set(0, new SinkRecord("ads", 0, null, "a", null, "{cut", 10));
+    task.put(poll);
+    assertThat(sent("text")).containsExactly("good");
+    assertThat(worker.badOffsets).containsExactly(10L);
+  }
+
+  @Test
+  @KnownBug(
+      value = "a record that is replaced within its poll is never judged by a gateway",
+      failsWith = "the dead letters")
+  void aRecordThatAGatewayWouldRefuseIsReportedEvenIfALaterOneReplacesIt() {
+    task.put(records("400", "good"));
+    assertThat(worker.badOffsets).as("the dead letters").containsExactly(10L);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "200, 503, RetriableException",
