@@ -422,6 +422,8 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-scattered-damage-loses-shard](bug-scattered-damage-loses-shard.md): One bad bit in each copy lost a shard.
 - [bug-fetch-without-pause](bug-fetch-without-pause.md): A disk whose reads failed was sent its shard again and again.
 - [bug-unreadable-record-stops-shard](bug-unreadable-record-stops-shard.md): One record that no store node could read stopped backups, repairs and in the end all writes.
+- [bug-scar-spreads-damage](bug-scar-spreads-damage.md): A backup lacked records that only its source could not read.
+- [bug-stale-holder-refuses-scar](bug-stale-holder-refuses-scar.md): A holder with a stale copy never took a scarred one.
 - [bug-scarred-subscribe-stops-restore](bug-scarred-subscribe-stops-restore.md): An unreadable subscribe stops all results after a restore (open).
 
 ### Placement, repairs and lost groups

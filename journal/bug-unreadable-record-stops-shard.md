@@ -27,9 +27,4 @@ A spare is now deleted only on the word of a holder that has read all its files.
 **Still open.** Such a post cannot be withdrawn or expire (`LastingDamageTest.theyLeaveWhenTheirIdsAreUsedAgain`). A remove is routed by its post's place and words, and matchers keep only the words that they show.
 It would take a remove that goes to every group and through every subscription.
 
-A tester of this fix found two more on real processes. Neither has been tried.
-
-- **A scar spreads a node's own damage.** `ShardMend.leave` drops what the patch had borrowed, so the segment keeps all its bad blocks. With one post damaged everywhere and three more on each node, the cluster lacked one and its backup four
-  (`aBackupHasEveryPostThatSomeNodeCanRead`). I had taken "the other node serves those" to be enough, and forgot that a backup has one source. To allow a scar only if nothing was borrowed would be safe, but brings the stop back for that case.
-  A whole fix needs a place for the borrowed records beside the scarred segment.
-- **A holder with a stale copy never takes a scarred one**, and so stops the log's trimming until an operator gives that copy up (`aHolderWhoseFeedIsTrimmedGetsTheRest`). It could, once it knows the scar's positions and has found that it lacks them too.
+A tester of this fix found two more on real processes: [a scar spread a node's own damage](bug-scar-spreads-damage.md), and [a stale holder never took a scarred copy](bug-stale-holder-refuses-scar.md).

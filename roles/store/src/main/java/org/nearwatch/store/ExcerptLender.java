@@ -13,6 +13,7 @@ import org.nearwatch.store.index.Excerpt;
 import org.nearwatch.store.index.Image;
 import org.nearwatch.store.index.SegmentFile;
 import org.nearwatch.store.index.Stretches;
+import org.nearwatch.store.index.Wreck;
 
 /**
  * Gives another store node what a checkpoint here has at some positions, however damaged it is
@@ -55,9 +56,12 @@ record ExcerptLender(Env env, Map<Integer, ShardCopy> copies) implements LinkHan
     }
     List<SegmentFile> files = own.image().files();
     copy.shelf.hold(files);
+    // A copy that is too old to be mended has no other way to give what only a correction reads.
+    Wreck wreck = own.wreck(env.disk());
+    Wreck best = copy.leastPosition() > own.position() ? wreck.corrected() : wreck;
     env.loop()
         .offloadChore(
-            () -> own.wreck(env.disk()).excerpt(wanted),
+            () -> best.excerpt(wanted),
             excerpt -> {
               copy.shelf.release(files);
               WireWriter out = own.with(Image.EMPTY).write(new WireWriter().bool(true));

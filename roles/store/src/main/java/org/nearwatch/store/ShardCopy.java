@@ -56,6 +56,9 @@ final class ShardCopy {
   final Shelf shelf;
   final Custody custody;
 
+  /** A mend needs the feed from the checkpoint that it began with. */
+  boolean isBeingMended;
+
   private final Workshop shop;
   private final FeedFollowers followers;
   private CopyPhase phase = CopyPhase.CLOSED;
@@ -312,7 +315,7 @@ final class ShardCopy {
   /** Through where the log may trim the feed, for all this copy needs. */
   long promise() {
     ShardCheckpoint best = bestCheckpoint();
-    promisedPosition = best == null ? promisedPosition : best.position();
+    promisedPosition = (best == null || isBeingMended) ? promisedPosition : best.position();
     return best == null ? 0 : promisedPosition;
   }
 

@@ -21,6 +21,7 @@ import org.nearwatch.replica.Message;
 import org.nearwatch.store.index.Contents;
 import org.nearwatch.store.index.Image;
 import org.nearwatch.store.index.SegmentFile;
+import org.nearwatch.store.index.Stretches;
 
 /** One try to take a shard's checkpoint from another store node, and to make it this one's. */
 final class ShardDownload extends Download {
@@ -36,6 +37,9 @@ final class ShardDownload extends Download {
   private final WireWriter head = new WireWriter();
   private final ArrayDeque<byte[]> chunks = new ArrayDeque<>();
   private int headBytes = -1;
+
+  /** The records that no node can read, as the source says. */
+  private Stretches lacking = new Stretches();
 
   /** Null until it has all come. It has this disk's names, which are held. */
   private @Nullable ShardCheckpoint checkpoint;
@@ -90,6 +94,7 @@ final class ShardDownload extends Download {
   protected void receive(Message kind, WireReader in) {
     if (kind == Message.BEGIN && headBytes < 0) {
       headBytes = in.varint();
+      lacking = in.hasMore() ? Stretches.read(in) : lacking;
     } else if (kind == Message.STATE && checkpoint == null) {
       require(in.remaining() <= headBytes - head.size(), "too much of a checkpoint");
       head.raw(in.array(), in.offset(), in.remaining());
@@ -122,7 +127,44 @@ final class ShardDownload extends Download {
     files = image.files();
     if (!shop.hasRoomFor(files.stream().mapToLong(SegmentFile::diskBytes).sum())) {
       onFailure(new IOException("it would not fit"));
+    } else if (!lacking.isEmpty() && copy.exists()) {
+      checkOwnLacksThemToo();
     }
+  }
+
+  /** Whatever it has of its own may be all that can mend a scar. */
+  private void checkOwnLacksThemToo() {
+    ShardCheckpoint own = copy.shelf.durable();
+    if (own == null || lacking.meets(own.position() + 1, copy.position())) {
+      fail(Failure.ABSENT);
+      return;
+    }
+    atDisk = true;
+    shop.work.chore(
+        () -> own.wreck(disk).corrected().lacksAll(lacking),
+        lacksAll -> {
+          if (leavesDisk() && lacksAll) {
+            advance();
+          } else {
+            fail(Failure.ABSENT);
+          }
+        },
+        this::onFailure);
+  }
+
+  /** The source may have met more damage since it last asked the others. */
+  private void checkLacksNoMore(ShardCheckpoint fetched) {
+    atDisk = true;
+    shop.work.chore(
+        () -> fetched.wreck(disk).lacksOnly(lacking),
+        lacksNoMore -> {
+          if (leavesDisk() && lacksNoMore) {
+            install(fetched);
+          } else if (!isOver()) {
+            onUnusable(new IOException("it lacks records that another node may have"));
+          }
+        },
+        this::onFailure);
   }
 
   private void advance() {
@@ -134,6 +176,8 @@ final class ShardDownload extends Download {
       write(files.get(filesWritten), blocksWritten, chunks.removeFirst());
     } else if (!chunks.isEmpty() || (received && !whole)) {
       onUnusable(new MalformedException("its segments are not those that it names"));
+    } else if (received && isScarred) {
+      checkLacksNoMore(Objects.requireNonNull(checkpoint));
     } else if (received) {
       install(Objects.requireNonNull(checkpoint));
     }

@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
 /**
  * One try to make a damaged copy whole, when no node has a sound one to fetch. It writes each
  * damaged segment of the checkpoint anew, from what is left of it, the other copies and the feed.
- * One that it cannot complete stays, with a {@link Scar}. The copy then follows the feed again from
- * that checkpoint. See journal/store-mending.md.
+ * One that it cannot complete stays, with a {@link Scar} and what it has borrowed. The copy then
+ * follows the feed again from that checkpoint. See journal/store-mending.md.
  */
 final class ShardMend {
   private static final Logger LOG = LoggerFactory.getLogger(ShardMend.class);
@@ -39,6 +39,13 @@ final class ShardMend {
   /** A lender may have to read the largest segment. */
   private static final long PATIENCE_MILLIS = 30_000;
 
+  /**
+   * How a try has ended.
+   *
+   * @param heard the lenders that answered whenever they were asked
+   */
+  record Result(boolean gaveUp, List<Address> heard) {}
+
   private final Workshop shop;
   private final Loop loop;
   private final ShardCopy copy;
@@ -47,7 +54,7 @@ final class ShardMend {
   private final Wreck wreck;
   private final List<Address> lenders;
   private final FeedLoan.Source feed;
-  private final Runnable done;
+  private final Consumer<Result> done;
 
   private final List<Image.Part> parts = new ArrayList<>();
   private final List<SegmentFile> damaged = new ArrayList<>();
@@ -60,6 +67,7 @@ final class ShardMend {
   private int nextPart;
   private long coveredThrough;
   private int vainAsks;
+  private boolean gaveUp;
 
   /** Whether the log has said that it lacks all that the present patch does. */
   private boolean feedLacksIt;
@@ -72,7 +80,7 @@ final class ShardMend {
       Losses losses,
       List<Address> lenders,
       FeedLoan.Source feed,
-      Runnable done) {
+      Consumer<Result> done) {
     this.shop = shop;
     this.copy = copy;
     this.from = from;
@@ -87,6 +95,7 @@ final class ShardMend {
 
   void start() {
     shop.merging = true;
+    copy.isBeingMended = true;
     copy.shelf.hold(from.image().files());
     examineNext();
   }
@@ -126,9 +135,15 @@ final class ShardMend {
   }
 
   private void complete(Patch patch) {
-    if (patch.wanted().isEmpty()) {
+    if (patch.lacking().isEmpty()) {
       coveredThrough = Math.max(coveredThrough, patch.last());
       write(patch);
+    } else if (patch.wanted().isEmpty()) {
+      LOG.warn(
+          "cannot mend shard {} yet: no store node that is up can read positions {}",
+          copy.shard,
+          patch.lacking());
+      chore(() -> wreck.endIfOpens(nextPart - 1, coveredThrough), last -> leave(patch, last));
     } else if (vainAsks >= ROUNDS * lenders.size()) {
       chore(() -> wreck.corrected().excerpt(patch.wanted()), own -> takeCorrected(patch, own));
     } else {
@@ -140,26 +155,29 @@ final class ShardMend {
   private void takeCorrected(Patch patch, Excerpt own) {
     if (patch.takeRecords(own.live(), _ -> true) || patch.takeWord(own)) {
       vainAsks = Math.max(0, vainAsks - lenders.size());
-      complete(patch);
     } else {
-      LOG.warn(
-          "cannot mend shard {} yet: no store node that is up can read positions {}",
-          copy.shard,
-          patch.wanted());
-      chore(() -> wreck.endIfOpens(nextPart - 1, coveredThrough), last -> leave(patch, last));
+      patch.passOver();
+      vainAsks = 0;
     }
+    complete(patch);
   }
 
   private void leave(Patch patch, OptionalLong last) {
-    if (!feedLacksIt || last.isEmpty()) {
+    Image.Part old = from.image().parts().get(nextPart - 1);
+    Image.Part grafted = wreck.grafted(nextPart - 1, patch);
+    parts.add(grafted);
+    // A copy that would keep more than a tail's worth on the heap is fetched instead.
+    long graftedBytes = parts.stream().mapToLong(part -> part.grafts().bytes()).sum();
+    if (!feedLacksIt || last.isEmpty() || graftedBytes > shop.sizes.tailBytes()) {
       giveUp();
       return;
     }
-    SegmentFile file = damaged.removeLast();
+    if (grafted.grafts().size() == old.grafts().size()) {
+      damaged.removeLast();
+    }
     coveredThrough = last.getAsLong();
-    parts.add(from.image().parts().get(nextPart - 1));
     chore(
-        () -> Scar.of(file, patch.wanted(), shop.env.disk()),
+        () -> Scar.of(old.file(), patch.lacking(), shop.env.disk()),
         scar -> {
           scars.add(scar);
           examineNext();
@@ -229,15 +247,17 @@ final class ShardMend {
   }
 
   private void giveUp() {
+    gaveUp = true;
     copy.noteScars(List.of());
     end();
   }
 
   private void end() {
     shop.merging = false;
+    copy.isBeingMended = false;
     copy.shelf.release(from.image().files());
     newNames.forEach(copy.shelf::release);
-    done.run();
+    done.accept(new Result(gaveUp, List.copyOf(lenders)));
   }
 
   /**

@@ -10,10 +10,11 @@ import org.nearwatch.replica.Lender;
 import org.nearwatch.replica.Message;
 import org.nearwatch.store.index.Scar;
 import org.nearwatch.store.index.SegmentFile;
+import org.nearwatch.store.index.Stretches;
 
 /**
- * Sends a checkpoint: its length, its bytes, and then its segments as they are on the disk. It
- * writes nothing, so it works on a full disk.
+ * Sends a checkpoint: its length and the positions of any scars, its bytes, and then its segments
+ * as they are on the disk. It writes nothing, so it works on a full disk.
  */
 final class ShardUpload implements Lender.Upload {
   private final Env env;
@@ -36,7 +37,11 @@ final class ShardUpload implements Lender.Upload {
     files = checkpoint.image().files();
     scars = copy.scars();
     copy.shelf.hold(files);
-    link.send(Message.BEGIN.start().varint(head.size()));
+    WireWriter begin = Message.BEGIN.start().varint(head.size());
+    if (!scars.isEmpty()) {
+      Stretches.union(scars.stream().map(Scar::positions).toList()).write(begin);
+    }
+    link.send(begin);
     send();
   }
 

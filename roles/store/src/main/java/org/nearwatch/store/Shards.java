@@ -72,6 +72,9 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
 
   private final Map<Integer, Long> mendAtMillis = new HashMap<>();
 
+  /** How the last mend of each copy has ended, for as long as that needs replacing. */
+  private final Map<Integer, ShardMend.Result> mends = new HashMap<>();
+
   private Plan plan = Plan.EMPTY;
   private long restoredAt;
 
@@ -141,6 +144,7 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
             .map(copy -> copy.shard)
             .toList();
     sourceless.retainAll(lacking);
+    mends.keySet().retainAll(lacking);
     // Such a fetch is called off once the checkpoint's head has come.
     Stream<Integer> uncompared =
         copies.values().stream()
@@ -192,10 +196,16 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
             pauses.onSent(shard, began);
           }
         };
-    // Whatever it has of its own may be all that can mend a scar.
-    boolean takesScars = sourceless.contains(shard) && !copy(shard).exists();
+    boolean takesScars = sourceless.contains(shard) && isBeyondMending(copy(shard));
     return new ShardDownload(
         shop, copy(shard), source, copy(shard).leastPosition(), takesScars, pause.andThen(done));
+  }
+
+  private boolean isBeyondMending(ShardCopy copy) {
+    ShardMend.Result last = mends.get(copy.shard);
+    return copy.mendable() == null
+        || copy.isPassedOver()
+        || (last != null && (last.gaveUp() || copy.phase().hasFailed()));
   }
 
   @Override
@@ -204,6 +214,7 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
     ShardCheckpoint checkpoint = fetched.checkpoint();
     LOG.info("fetched shard {} at position {}", checkpoint.shard(), checkpoint.position());
     copy(checkpoint.shard()).begin(checkpoint, fetched.contents());
+    mends.remove(checkpoint.shard());
     if (fetched.isScarred()) {
       copy(checkpoint.shard()).onDamage(new IOException("it came with bad blocks"));
     }
@@ -255,21 +266,30 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
     if (damaged == null || shop.merging || began < mendAtMillis.getOrDefault(copy.shard, began)) {
       return;
     }
-    // A release that knows only the first level lends nothing.
-    List<Address> lenders =
-        rosters.roster().sightings().values().stream()
-            .filter(each -> each.up() && each.status().newestLevel() > FormatLevel.FIRST)
-            .map(each -> each.status().node())
-            .filter(node -> node.role() == Role.STORE && !node.name().equals(self))
-            .map(NodeSpec::address)
-            .toList();
-    Runnable rest =
-        () -> {
+    Consumer<ShardMend.Result> rest =
+        result -> {
           long now = env.loop().nowMillis();
           mendAtMillis.put(copy.shard, now + MEND_PAUSE_MILLIS + 4 * (now - began));
+          mends.put(copy.shard, result);
         };
     FeedLoan.Source feed = new FeedLoan.Source(env, logs, restoredAt);
-    new ShardMend(shop, copy, damaged, plan.losses(), lenders, feed, rest).start();
+    new ShardMend(shop, copy, damaged, plan.losses(), lenders(), feed, rest).start();
+  }
+
+  /** A release that knows only the first level lends nothing. */
+  private List<Address> lenders() {
+    return rosters.roster().sightings().values().stream()
+        .filter(each -> each.up() && each.status().newestLevel() > FormatLevel.FIRST)
+        .map(each -> each.status().node())
+        .filter(node -> node.role() == Role.STORE && !node.name().equals(self))
+        .map(NodeSpec::address)
+        .toList();
+  }
+
+  /** Whether every store node that is up has been asked for what a copy lacks. */
+  private boolean hasAskedAll(int shard) {
+    ShardMend.Result last = mends.get(shard);
+    return last != null && last.heard().containsAll(lenders());
   }
 
   @Override
@@ -369,7 +389,11 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
     protected @Nullable Upload upload(Link link, int shard, long leastPosition) {
       ShardCopy copy = copies.get(shard);
       ShardCheckpoint offered =
-          copy == null ? null : takesScars() ? copy.bestCheckpoint() : copy.soundCheckpoint();
+          copy == null
+              ? null
+              : (takesScars() && hasAskedAll(shard))
+                  ? copy.bestCheckpoint()
+                  : copy.soundCheckpoint();
       if (copy == null || offered == null) {
         return null;
       } else if (offered.position() < leastPosition) {

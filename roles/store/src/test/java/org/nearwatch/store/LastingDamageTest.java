@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.feed.Write;
 import org.nearwatch.storage.Stored;
@@ -100,15 +102,14 @@ class LastingDamageTest {
     assertThat(rig.swept.size()).as("posts that were replaced").isEqualTo(rig.truth.live.size());
   }
 
-  @Test
-  @KnownBug(
-      value = "a segment with a scar is not mended of its other damage",
-      failsWith = "[posts in the backup]")
-  void aBackupHasEveryPostThatSomeNodeCanRead() {
+  /** The further damage is in the records, and in the rows. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0.25, 0.45})
+  void aBackupHasEveryPostThatSomeNodeCanRead(double where) {
     damageTheOnlyCopy();
     rig.join("s1", "b");
     rig.await("its copies", () -> rig.figure("s1", "shards_live") == Rig.SHARDS);
-    rig.damage("s0", 0, 0.25);
+    rig.damage("s0", 0, where);
     rig.restartOn("s0", rig.machine("s0").disk());
     rig.world.runFor(30_000);
     int readable = readablePosts();
@@ -124,9 +125,6 @@ class LastingDamageTest {
   }
 
   @Test
-  @KnownBug(
-      value = "a holder with a stale copy never takes a scarred one",
-      failsWith = "[live shards of the stale holder]")
   void aHolderWhoseFeedIsTrimmedGetsTheRest() {
     damageTheOnlyCopy();
     SimDisk stale = rig.machine("s0").disk().copy();
@@ -141,6 +139,76 @@ class LastingDamageTest {
     assertThat(rig.figure("s0", "shards_live"))
         .as("live shards of the stale holder")
         .isEqualTo(Rig.SHARDS);
+  }
+
+  @Test
+  void aStaleCopyGoesOnlyOnceAnotherHasAllThatItAloneCouldRead() {
+    damageTheOnlyCopy();
+    SimDisk stale = rig.machine("s0").disk().copy();
+    addSecondNode();
+    rig.trimPast(rig.committed);
+    int readable = readablePosts();
+    rig.machine("s0").kill();
+    rig.damage("s1", 0, 0.25);
+    rig.restartOn("s1", rig.machine("s1").disk());
+    rig.world.runFor(10_000);
+    assertThat(readablePosts()).isLessThan(readable);
+
+    rig.restartOn("s0", stale);
+    rig.awaitWhole();
+    rig.machine("s1").kill();
+
+    assertThat(readablePosts()).isEqualTo(readable);
+  }
+
+  @Test
+  void aStaleCopyThatCannotBeReadForAWhileIsKept() throws IOException {
+    SimDisk sound = damageTheOnlyCopy();
+    addSecondNode();
+    rig.churn(3);
+    rig.trimPast(rig.end);
+
+    sound.failReads("shard-0-");
+    rig.restartOn("s0", sound);
+    rig.world.runFor(60_000);
+    sound.failReads(null);
+
+    rig.await("every post", () -> readablePosts() == rig.truth.live.size());
+    rig.awaitWhole();
+    rig.checkFiles();
+  }
+
+  @Test
+  void recordsAreBorrowedBesideRowsThatNoNodeCanRead() {
+    rig.world.runFor(5000);
+    addSecondNode();
+    rig.stores.keySet().forEach(store -> rig.machine(store).kill());
+    rig.stores.keySet().forEach(store -> rig.damage(store, 0, 0.45));
+    rig.damage("s0", 0, 0.05);
+    rig.stores.keySet().forEach(rig::start);
+
+    rig.await("the loan", () -> rig.figure("s0", "shard_mends_total") > 0);
+    rig.awaitProblem("no node can read the records at positions");
+    rig.awaitWhole();
+  }
+
+  @Test
+  @KnownBug(
+      value = "a segment that lacks a record cannot be written anew, so its index is never mended",
+      failsWith = "[live shards]")
+  void aSegmentThatHasAlsoLostItsLastLineStopsNothingElse() {
+    damageTheOnlyCopy();
+    rig.damage("s0", 0, 1);
+    rig.restartOn("s0", rig.machine("s0").disk());
+    rig.world.runFor(30_000);
+
+    assertThat(rig.figure("s0", "shards_live")).as("live shards").isEqualTo(Rig.SHARDS);
+  }
+
+  private void addSecondNode() {
+    rig.join("s1", "b");
+    rig.await("its copies", () -> rig.figure("s1", "shards_live") == Rig.SHARDS);
+    rig.awaitWhole();
   }
 
   private List<ShardBackup.Taken> backUpTo(SimNode machine) {

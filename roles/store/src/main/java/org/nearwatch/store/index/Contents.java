@@ -84,6 +84,7 @@ public final class Contents {
         IndexSegment segment = IndexSegment.open(disk, part.file());
         segment.states = States.unpack(part.packedStates());
         segment.states.renewed.or(part.renewed());
+        segment.grafts = part.grafts();
         contents.runs.add(contents.runs.size() - 1, segment);
       }
       if (image.digest() == 0) {
@@ -100,10 +101,10 @@ public final class Contents {
     posts = 0;
     subscribes = 0;
     LongSortedSet absent = new LongAVLTreeSet(superseded);
-    for (Run run : runs) {
+    for (IndexSegment run : segments(runs)) {
       for (int doc = 0; doc < run.size(); doc++) {
         if (run.states.isLive(doc)) {
-          long position = run.position(doc);
+          long position = run.positionByAnyMeans(doc);
           count(run.kind(doc), position, 1);
           absent.remove(position);
         }
@@ -405,11 +406,11 @@ public final class Contents {
     /** For any thread, once the rewrite is written. */
     public Image image() {
       List<Image.Part> parts = new ArrayList<>();
-      for (SegmentFile file : segments.sources()) {
-        parts.add(new Image.Part(file, segments.states.get(parts.size())));
+      for (IndexSegment segment : segments(segments.runs)) {
+        parts.add(new Image.Part(segment, segments.states.get(parts.size())));
       }
       if (tails.segment != null) {
-        parts.add(new Image.Part(tails.segment.file, tails.carried));
+        parts.add(new Image.Part(tails.segment, tails.carried));
       }
       return new Image(postsThen, subscribesThen, supersededThen, List.copyOf(parts), digestThen);
     }

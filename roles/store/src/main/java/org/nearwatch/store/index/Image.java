@@ -3,6 +3,7 @@ package org.nearwatch.store.index;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
@@ -21,10 +22,19 @@ public record Image(long posts, long subscribes, long[] superseded, List<Part> p
    * A segment, and the states of its docs at two bits each.
    *
    * @param renewed see {@link States#renewed}. Those of all parts follow the digest
+   * @param grafts those of all parts come after that, if any has some
    */
-  public record Part(SegmentFile file, byte[] packedStates, BitSet renewed) {
-    Part(SegmentFile file, States states) {
-      this(file, states.packed(), states.renewed);
+  public record Part(SegmentFile file, byte[] packedStates, BitSet renewed, Grafts grafts) {
+    Part(IndexSegment segment, States states) {
+      this(segment.file, states.packed(), states.renewed, segment.grafts);
+    }
+
+    Part named(String name) {
+      return new Part(file.named(name), packedStates, renewed, grafts);
+    }
+
+    Part with(Grafts others) {
+      return new Part(file, packedStates, renewed, others);
     }
   }
 
@@ -34,14 +44,11 @@ public record Image(long posts, long subscribes, long[] superseded, List<Part> p
 
   /** The same in files of other names. */
   public Image renamed(Supplier<String> names) {
-    return new Image(
-        posts,
-        subscribes,
-        superseded,
-        parts.stream()
-            .map(part -> new Part(part.file.named(names.get()), part.packedStates, part.renewed))
-            .toList(),
-        digest);
+    return withEach(part -> part.named(names.get()));
+  }
+
+  private Image withEach(UnaryOperator<Part> change) {
+    return new Image(posts, subscribes, superseded, parts.stream().map(change).toList(), digest);
   }
 
   public void write(WireWriter out) {
@@ -54,6 +61,9 @@ public record Image(long posts, long subscribes, long[] superseded, List<Part> p
     for (Part part : parts) {
       long[] renewed = part.renewed.toLongArray();
       out.longs(renewed, renewed.length);
+    }
+    if (parts.stream().anyMatch(part -> part.grafts.size() > 0)) {
+      parts.forEach(part -> part.grafts.write(out));
     }
   }
 
@@ -68,11 +78,12 @@ public record Image(long posts, long subscribes, long[] superseded, List<Part> p
                     new Part(
                         new SegmentFile(in.string(), in.i64(), in.varlong()),
                         in.bytes(),
-                        new BitSet())),
+                        new BitSet(),
+                        Grafts.NONE)),
             in.hasMore() ? in.i64() : 0);
     if (in.hasMore()) {
       image.parts.forEach(part -> part.renewed.or(BitSet.valueOf(in.longs())));
     }
-    return image;
+    return in.hasMore() ? image.withEach(part -> part.with(Grafts.read(in))) : image;
   }
 }

@@ -8,6 +8,7 @@ import org.nearwatch.core.io.DiskFile;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.storage.Stored;
 
 /**
  * A run in a file. It is opened on any thread, and then confined to the loop, but for a {@link
@@ -40,6 +41,9 @@ final class IndexSegment extends Run {
   final BoxTree boxes;
   final CodeColumns columns;
   final TermPostings words;
+
+  /** Set before any other thread has the segment. */
+  Grafts grafts = Grafts.NONE;
 
   private final DiskFile handle;
   private final BlockInput in;
@@ -126,7 +130,27 @@ final class IndexSegment extends Run {
 
   @Override
   long position(int doc) throws IOException {
-    return row(in, doc, POSITION).readLong();
+    Stored graft = grafts.of(doc);
+    return graft == null ? row(in, doc, POSITION).readLong() : graft.position();
+  }
+
+  /** If its row is damaged, this reads through the table of positions. So not on the loop. */
+  long positionByAnyMeans(int doc) throws IOException {
+    try {
+      return position(doc);
+    } catch (DamageException e) {
+      KeyTable table = tables[Key.POSITION.ordinal()];
+      for (int entry = 0; entry < table.size(); entry++) {
+        try {
+          if (table.value(in, entry) == doc) {
+            return table.key(in, entry);
+          }
+        } catch (DamageException _) {
+          // It may be in another block.
+        }
+      }
+      throw e;
+    }
   }
 
   @Override
@@ -136,6 +160,10 @@ final class IndexSegment extends Run {
 
   /** The two cursors may be one. */
   byte[] record(BlockInput forRows, BlockInput forRecords, int doc) throws IOException {
+    Stored graft = grafts.of(doc);
+    if (graft != null) {
+      return graft.record();
+    }
     int offset = row(forRows, doc, 0).readInt();
     int length = row(forRows, doc + 1, 0).readInt() - offset;
     return forRecords.at(offset).readBytes(length);

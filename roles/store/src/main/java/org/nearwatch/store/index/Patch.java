@@ -7,6 +7,8 @@ import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.io.IOException;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.storage.Stored;
@@ -23,7 +25,13 @@ public final class Patch {
   /** Those of them at which there is one. */
   private final LongSortedSet unread = new LongAVLTreeSet();
 
+  /** The numbers of the docs that the segment itself cannot read, by their positions. */
+  private final SortedMap<Long, Integer> spoilt = new TreeMap<>();
+
   private final long last;
+
+  /** Nobody has what it lacks through this position. */
+  private long passedOver;
 
   Patch(long last) {
     this.last = last;
@@ -49,9 +57,39 @@ public final class Patch {
     }
   }
 
-  /** What to ask another copy for next. It is empty once the patch is whole. */
+  /** The same for one of the segment's own. */
+  void addOwn(int number, Stored doc) {
+    if (doc.record().length == 0) {
+      spoilt.put(doc.position(), number);
+    }
+    add(doc);
+  }
+
+  /** Some grafts, and the docs that it has and the segment cannot read. */
+  Grafts borrowedBeside(Grafts old) {
+    SortedMap<Integer, Stored> all = new TreeMap<>(old.byDoc());
+    spoilt.forEach(
+        (position, number) -> {
+          if (records.containsKey((long) position)) {
+            all.put(number, new Stored(position, records.get((long) position)));
+          }
+        });
+    return new Grafts(all);
+  }
+
+  /** It is empty once the patch is whole. */
+  public Stretches lacking() {
+    return wanted;
+  }
+
+  /** What to ask another copy for next. */
   public Stretches wanted() {
-    return wanted.first(MOST_ASKED);
+    return wanted.firstAfter(passedOver, MOST_ASKED);
+  }
+
+  /** Gives up what is wanted now. It may lack more than that. */
+  public void passOver() {
+    passedOver = wanted().last();
   }
 
   /** The next position of a live doc whose record it lacks, or 0. */

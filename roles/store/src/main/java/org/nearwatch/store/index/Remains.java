@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.DiskFile;
+import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.storage.Stored;
 
 /**
@@ -23,6 +24,7 @@ final class Remains implements Closeable {
   private final DiskFile handle;
   private final BlockInput in;
   private final States states;
+  private final Grafts grafts;
   private long rows;
 
   /** 0 if the rows were not found. */
@@ -39,6 +41,7 @@ final class Remains implements Closeable {
 
   Remains(Disk disk, Image.Part part, boolean corrects) throws IOException {
     states = States.unpack(part.packedStates());
+    grafts = part.grafts();
     handle = disk.open(part.file().name());
     in =
         corrects
@@ -96,12 +99,30 @@ final class Remains implements Closeable {
   /** The record is empty if it cannot be read. */
   Stored doc(int doc) {
     try {
-      int offset = row(doc, 0).readInt();
-      int length = row(doc + 1, 0).readInt() - offset;
-      return new Stored(positions()[doc], in.at(offset).readBytes(length));
+      return read(doc);
     } catch (IOException _) {
       return new Stored(positions()[doc], new byte[0]);
     }
+  }
+
+  /** Whether the disk gives wrong bytes for a doc. A read that fails may yet succeed. */
+  boolean isSpoilt(int doc) {
+    try {
+      var _ = read(doc);
+      return false;
+    } catch (IOException e) {
+      return e.getCause() instanceof MalformedException;
+    }
+  }
+
+  private Stored read(int doc) throws IOException {
+    Stored graft = grafts.of(doc);
+    if (graft != null) {
+      return graft;
+    }
+    int offset = row(doc, 0).readInt();
+    int length = row(doc + 1, 0).readInt() - offset;
+    return new Stored(positions()[doc], in.at(offset).readBytes(length));
   }
 
   private long[] positions() {
@@ -111,6 +132,9 @@ final class Remains implements Closeable {
       forEachReadable(doc -> all[doc] = row(doc, IndexSegment.POSITION).readLong());
       if (Arrays.stream(all).anyMatch(each -> each == 0)) {
         forEachReadable(entry -> all[table.value(in, entry)] = table.key(in, entry));
+      }
+      if (size > 0) {
+        grafts.byDoc().forEach((doc, graft) -> all[doc] = graft.position());
       }
       positions = all;
     }

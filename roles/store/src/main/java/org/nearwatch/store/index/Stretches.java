@@ -1,5 +1,6 @@
 package org.nearwatch.store.index;
 
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -20,6 +21,13 @@ public final class Stretches {
     }
   }
 
+  /** Of some that do not overlap. */
+  public static Stretches union(List<Stretches> parts) {
+    Stretches all = new Stretches();
+    parts.forEach(part -> all.ends.putAll(part.ends));
+    return all;
+  }
+
   void remove(long first, long last) {
     while (meets(first, last)) {
       Map.Entry<Long, Long> met = Objects.requireNonNull(ends.floorEntry(last));
@@ -35,7 +43,7 @@ public final class Stretches {
     others.ends.forEach(this::remove);
   }
 
-  boolean meets(long first, long last) {
+  public boolean meets(long first, long last) {
     Map.Entry<Long, Long> nearest = ends.floorEntry(last);
     return first <= last && nearest != null && nearest.getValue() >= first;
   }
@@ -53,10 +61,17 @@ public final class Stretches {
     return ends.isEmpty();
   }
 
-  /** A copy of its first stretches. */
-  Stretches first(int count) {
+  /** It must not be empty. */
+  long last() {
+    return ends.lastEntry().getValue();
+  }
+
+  /** A copy of the first stretches that begin after a position. */
+  Stretches firstAfter(long position, int count) {
     Stretches some = new Stretches();
-    ends.entrySet().stream().limit(count).forEach(each -> some.add(each.getKey(), each.getValue()));
+    ends.tailMap(position, false).entrySet().stream()
+        .limit(count)
+        .forEach(each -> some.add(each.getKey(), each.getValue()));
     return some;
   }
 

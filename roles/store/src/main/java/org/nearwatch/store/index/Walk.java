@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.storage.Stored;
 import org.nearwatch.store.index.TermPostings.Postings;
 
 /**
@@ -218,9 +220,11 @@ final class Walk implements Run.Probe {
 
     /** Judges a doc, unless it may wait, and some lead is nearer. */
     void read(int doc, boolean mayWait) throws IOException {
-      int latE7 = segment.place(in, doc).readInt();
-      int lonE7 = in.readInt();
-      long position = in.readLong();
+      Stored graft = segment.grafts.of(doc);
+      int latE7 =
+          graft == null ? segment.place(in, doc).readInt() : Records.latE7(graft.record(), 0);
+      int lonE7 = graft == null ? in.readInt() : Records.lonE7(graft.record(), 0);
+      long position = graft == null ? in.readLong() : graft.position();
       double rank = position > search.after() ? search.rank(latE7, lonE7) : Double.NaN;
       boolean isLive = segment.states.isLive(doc);
       if (mayWait && !leads.isEmpty() && rank > leastRank(leads.firstLong())) {

@@ -2,6 +2,7 @@ package org.nearwatch.store.index;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import org.nearwatch.core.io.Disk;
@@ -23,7 +24,7 @@ public record Wreck(Disk disk, Image image, long position, boolean corrects) {
   /** What it has at some positions, or at the first of those. */
   public Excerpt excerpt(Stretches wanted) throws IOException {
     List<Stored> live = new ArrayList<>();
-    Stretches complete = wanted.first(Integer.MAX_VALUE);
+    Stretches complete = wanted.firstAfter(0, Integer.MAX_VALUE);
     long bytes = 0;
     for (int part = 0; part < image.parts().size(); part++) {
       try (Remains remains = open(part)) {
@@ -86,10 +87,45 @@ public record Wreck(Disk disk, Image image, long position, boolean corrects) {
         patch.doubt(Math.max(coveredThrough + 1, first(part, remains)));
       }
       for (int doc : remains.liveDocs(each -> each > coveredThrough)) {
-        patch.add(remains.doc(doc));
+        patch.addOwn(doc, remains.doc(doc));
       }
       return patch;
     }
+  }
+
+  /** A segment that must stay, with all that its patch has borrowed. */
+  public Image.Part grafted(int part, Patch patch) {
+    Image.Part old = image.parts().get(part);
+    return old.with(patch.borrowedBeside(old.grafts()));
+  }
+
+  /** Whether it can read every live doc at any other position than these. */
+  public boolean lacksOnly(Stretches positions) throws IOException {
+    for (int part = 0; part < image.parts().size(); part++) {
+      try (Remains remains = open(part)) {
+        if (endIfSound(part, 0).isEmpty()
+            && (!remains.namesAll()
+                || Arrays.stream(remains.liveDocs(each -> !positions.has(each)))
+                    .anyMatch(doc -> remains.doc(doc).record().length == 0))) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Whether it is sure to have no live doc at these positions that could ever be read. */
+  public boolean lacksAll(Stretches positions) throws IOException {
+    for (int part = 0; part < image.parts().size(); part++) {
+      try (Remains remains = open(part)) {
+        if (positions.meets(first(part, remains), last(part, remains))
+            && !(remains.namesAll()
+                && Arrays.stream(remains.liveDocs(positions::has)).allMatch(remains::isSpoilt))) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   /**
