@@ -682,4 +682,4 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-hand-over-while-a-node-is-down](bug-hand-over-while-a-node-is-down.md): A late leader handed over while another log node was down.
 - [bug-stalled-twin-starts](bug-stalled-twin-starts.md): A second process under one name started, since it had stalled.
 - [bug-upgraded-log-node-forks](bug-upgraded-log-node-forks.md): Every upgrade from 0.4.0 forked a log node.
-- [bug-drop-takes-sound-keys](bug-drop-takes-sound-keys.md): Dropping damaged retry keys drops sound ones too (open).
+- [bug-drop-takes-sound-keys](bug-drop-takes-sound-keys.md): Dropping damaged retry keys dropped sound ones too.

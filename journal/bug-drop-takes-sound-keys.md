@@ -1,4 +1,4 @@
-# Dropping damaged retry keys drops sound ones too (open)
+# Dropping damaged retry keys drops sound ones too
 
 **Found by** a tester of the store.
 
@@ -6,6 +6,11 @@
 
 **Cause.** Mending gives up at the first shared hole and keeps nothing, and `LostKeys` blanks every hole of its own disk.
 
-**Not tried.** Mending could keep what it has borrowed.
+**Fix.** The command asks the running log nodes for each damaged frame. Where nobody has one, it asks where each node's next sound frame starts, since one hole may cover several frames. It changes nothing unless every node has answered,
+or is named with `--without`.
 
-**Test.** `SharedDamageTest.thatDropsNoKeyWhichAnotherNodeCanRead` is expected to fail.
+The nodes' own mending could have kept what it borrows instead. But the command could then not tell whether that had happened, with all nodes up and since the latest damage.
+
+**Tests.** `SharedDamageTest.thatDropsNoKeyWhichAnotherNodeCanRead` and `thatWaitsForANodeThatIsDownUnlessItIsGone`.
+
+**Cost.** The command needs the network and `--keys`. Its new request, `NEXT`, is not answered by 0.4.0, so the other log nodes must run this release.

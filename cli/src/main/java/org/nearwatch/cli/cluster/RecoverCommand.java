@@ -4,14 +4,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.UserPrincipal;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
-import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.log.LostKeys;
 import org.nearwatch.raft.ForcedRecovery;
@@ -57,14 +59,19 @@ public final class RecoverCommand implements Callable<Integer> {
       names = "--drop-damaged-keys",
       description =
           "Instead, forget the retry keys that no log node can read. Retries of those writes are"
-              + " stored again.")
+              + " stored again. The other log nodes must be up, unless they are gone.")
   boolean dropsKeys;
+
+  @Option(
+      names = "--keys",
+      paramLabel = "DIR",
+      description = "For that, the nodes' TLS keys, if they have any.")
+  @Nullable Path keysDir;
 
   @Override
   public Integer call() throws IOException {
-    if (without.isEmpty() != dropsKeys) {
-      throw new ParameterException(
-          command.commandLine(), "Give either --without or --drop-damaged-keys.");
+    if (without.isEmpty() && !dropsKeys) {
+      throw new ParameterException(command.commandLine(), "Give --without or --drop-damaged-keys.");
     }
     ClusterSpec cluster = ClusterFile.read(clusterFile).toSpec();
     NodeSpec self =
@@ -80,12 +87,12 @@ public final class RecoverCommand implements Callable<Integer> {
       throw new IOException(dir + " is not a node's folder; give the --dir that the node has");
     }
     requireOwn(dir.resolve(BackupManifest.FILES));
+    if (dropsKeys) {
+      dropKeys(cluster, self);
+      return 0;
+    }
     // The runtime takes the folder's lock, which a running node holds. It runs no logic here.
     try (NodeRuntime runtime = new NodeRuntime(dir, null, _ -> {})) {
-      if (dropsKeys) {
-        dropKeys(runtime.start(Env::disk));
-        return 0;
-      }
       var extent = ForcedRecovery.order(cluster, self, runtime.start(Env::disk), dir, without);
       command
           .commandLine()
@@ -102,10 +109,30 @@ public final class RecoverCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void dropKeys(Disk disk) throws IOException {
-    LongSummaryStatistics lost = LostKeys.drop(disk);
+  private void dropKeys(ClusterSpec cluster, NodeSpec self) throws IOException {
+    List<NodeSpec> peers =
+        cluster.withRole(Role.LOG).stream()
+            .filter(node -> !node.equals(self) && !without.contains(node.name()))
+            .toList();
+    var result = new CompletableFuture<LongSummaryStatistics>();
+    LongSummaryStatistics lost;
+    try (var runtime =
+        new NodeRuntime(dir, NodeCommand.keys(keysDir, self), result::completeExceptionally)) {
+      lost =
+          runtime
+              .start(
+                  env -> {
+                    LostKeys.drop(env, peers, result::complete, result::completeExceptionally);
+                    return result;
+                  })
+              .join();
+    }
     if (lost.getCount() == 0) {
-      throw new IOException(name + " has no damaged retry keys; nothing was changed");
+      command
+          .commandLine()
+          .getOut()
+          .printf("No retry key had to be dropped. Start %s as usual.%n", name);
+      return;
     }
     command
         .commandLine()

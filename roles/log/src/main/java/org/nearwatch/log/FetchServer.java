@@ -23,6 +23,7 @@ import org.nearwatch.log.FrameSearch.Wanted;
  *   READ      name, offset, length                          gets those bytes of a segment
  *   FRAMES    name, offset, limit, where they start         gets those sound frames, if any
  *   SPARES    the same                                      gets a position, and those of a spare
+ *   NEXT      an ordinal                                    gets where its next sound keys start
  * </pre>
  *
  * <p>A node whose own feed is damaged has no state to give, but still answers {@code FRAMES}.
@@ -50,7 +51,8 @@ final class FetchServer {
     DESCRIBE,
     READ,
     FRAMES,
-    SPARES
+    SPARES,
+    NEXT
   }
 
   private final Env env;
@@ -82,6 +84,9 @@ final class FetchServer {
     if (request == Request.SPARES) {
       Wanted wanted = Wanted.read(in);
       reply(link, () -> FormerSegments.find(env.disk(), wanted).write(new WireWriter()));
+    } else if (request == Request.NEXT) {
+      long least = in.varlong();
+      reply(link, () -> new WireWriter().varint(FrameSearch.nextKeys(env.disk(), least)));
     } else if (request == Request.FRAMES) {
       frames(link, open, Wanted.read(in));
     } else if (open == null || hasNothingAgreed(open)) {

@@ -80,6 +80,29 @@ final class FrameSearch {
     return new byte[0];
   }
 
+  /** The first start of a sound frame of retry keys from this ordinal on, or the greatest long. */
+  static long nextKeys(Disk disk, long least) throws IOException {
+    long first = Long.MAX_VALUE;
+    for (String name : disk.list()) {
+      if (name.startsWith(LogCheckpoint.KEYS)
+          && LogCheckpoint.isSegment(name)
+          && LogCheckpoint.startOf(name) < first) {
+        try (DiskFile file = disk.open(name)) {
+          // A row takes more than a byte, and few other numbers are as small as that.
+          long most = Math.min(first, LogCheckpoint.startOf(name) + file.size());
+          long at =
+              most <= least ? -1 : offsetOf(disk, name, 0, start -> start >= least && start < most);
+          if (at >= 0) {
+            byte[] header = new byte[FrameSegment.HEADER_BYTES];
+            file.read(at, header, 0, header.length);
+            first = FrameSegment.startAt(header, 0);
+          }
+        }
+      }
+    }
+    return first;
+  }
+
   /** Where the first sound frame with such a start begins, at or past {@code from}; or -1. */
   static long offsetOf(Disk disk, String name, long from, LongPredicate test) throws IOException {
     try (DiskFile file = disk.open(name)) {

@@ -7,6 +7,8 @@ import static org.nearwatch.log.Samples.posts;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -197,7 +199,7 @@ class SharedDamageTest {
     assertThat(log.status(leader).troubles()).asString().contains("--drop-damaged-keys");
     machine(leader).kill();
 
-    assertThat(LostKeys.drop(machine(leader).disk()).getCount()).isEqualTo(lost);
+    assertThat(dropKeys(followers).join().getCount()).isEqualTo(lost);
     log.start(leader);
     log.awaitReady();
 
@@ -210,22 +212,43 @@ class SharedDamageTest {
         () -> log.specs().stream().allMatch(node -> log.status(node).troubles().isEmpty()));
   }
 
+  /** A frame takes about 26,000 bytes. Of the second to fourth, all lack just the middle one. */
   @Test
-  @KnownBug(
-      value = "every key that the one disk cannot read is dropped",
-      failsWith = "[the position of a retry]")
-  void thatDropsNoKeyWhichAnotherNodeCanRead() throws IOException {
+  void thatDropsNoKeyWhichAnotherNodeCanRead() {
     rotOnAll(LogCheckpoint.KEYS);
     machine(leader).kill();
-    machine(leader).disk().flipBit(LogCheckpoint.KEYS + "0".repeat(16), 26050, 4);
+    String name = LogCheckpoint.KEYS + "0".repeat(16);
+    machine(leader).disk().flipBit(name, 26050, 4);
+    log.specs().forEach(node -> machine(node).disk().flipBit(name, 53000, 4));
+    machine(leader).disk().flipBit(name, 79000, 4);
+    machine(followers.getFirst()).disk().flipBit(name, 79000, 4);
 
-    var _ = LostKeys.drop(machine(leader).disk());
+    assertThat(dropKeys(followers).join().getCount()).isEqualTo(2000);
     log.start(leader);
     log.awaitReady();
 
-    assertThat(log.append(List.of(post("1 0"))).getFirst().position())
-        .as("the position of a retry")
-        .isEqualTo(1001);
+    assertThat(log.append(List.of(post("1 0"), post("3 999"))))
+        .extracting(Outcome::position)
+        .containsExactly(1001L, 4000L);
+  }
+
+  @Test
+  void thatWaitsForANodeThatIsDownUnlessItIsGone() {
+    rotOnAll(LogCheckpoint.KEYS);
+    machine(leader).kill();
+    machine(followers.getLast()).kill();
+
+    assertThat(dropKeys(followers).exceptionNow())
+        .hasMessageContaining("--without " + followers.getLast().name());
+    assertThat(dropKeys(followers.subList(0, 1)).join().getCount()).isEqualTo(1000);
+  }
+
+  private CompletableFuture<LongSummaryStatistics> dropKeys(List<NodeSpec> asked) {
+    var result = new CompletableFuture<LongSummaryStatistics>();
+    LostKeys.drop(machine(leader).boot(), asked, result::complete, result::completeExceptionally);
+    world.await("the drop", 120_000, result::isDone);
+    machine(leader).kill();
+    return result;
   }
 
   @Test
