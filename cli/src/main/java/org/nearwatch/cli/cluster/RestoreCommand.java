@@ -15,6 +15,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.ClusterSpec;
@@ -109,9 +110,6 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  /** Where the shards' files are, and their checksums. */
-  private record Stock(Path folder, SortedMap<String, Long> checksums) {}
-
   private final class Run {
     private final Path files = backup.resolve(BackupManifest.FILES);
     private final BackupManifest manifest;
@@ -125,7 +123,7 @@ public final class RestoreCommand implements Callable<Integer> {
     /** The plan with which the new cluster starts. */
     private final Plan plan;
 
-    private @Nullable Stock stock;
+    private @Nullable RestoreStock stock;
 
     Run(BackupManifest manifest) throws IOException {
       this.manifest = manifest;
@@ -235,7 +233,10 @@ public final class RestoreCommand implements Callable<Integer> {
     }
 
     private RestoredFolder folderOf(NodeSpec node) throws IOException {
-      Stock source = node.role() == Role.STORE ? stock() : new Stock(files, manifest.checksums());
+      RestoreStock source =
+          node.role() == Role.STORE
+              ? stock()
+              : new RestoreStock(files::resolve, manifest.checksums());
       SortedMap<String, Long> copied = new TreeMap<>(source.checksums());
       Map<String, byte[]> made =
           Map.ofEntries(
@@ -263,18 +264,27 @@ public final class RestoreCommand implements Callable<Integer> {
             FeedMark.ofBackup(
                 origin.cluster(), new FeedMark.Point(origin.end(), origin.checksum()));
       }
-      return new RestoredFolder(
-          dir.resolve(node.name()), source.folder(), copied, made, plan.level());
+      // A store may be of a later level than a log that has lost its finalize.
+      int level = Math.max(plan.level(), LevelMark.open(backup).current());
+      return new RestoredFolder(dir.resolve(node.name()), source.paths(), copied, made, level);
     }
 
-    private Stock stock() throws IOException {
+    private RestoreStock stock() throws IOException {
       if (stock == null) {
-        stock = origin.plan().hasStore() ? new Stock(files, manifest.checksums()) : found();
+        stock =
+            origin.plan().hasStore()
+                ? RestoreStock.ofShards(
+                    backup,
+                    manifest,
+                    plan.shards().size(),
+                    origin.wallMillis(),
+                    dir.resolve(WORKSHOP))
+                : found();
       }
       return stock;
     }
 
-    private Stock found() throws IOException {
+    private RestoreStock found() throws IOException {
       SortedSet<String> names = new TreeSet<>(manifest.checksums().keySet());
       manifest.verify(files, names);
       long seconds = plan.shards().getFirst().foundingLifetime();
@@ -294,13 +304,19 @@ public final class RestoreCommand implements Callable<Integer> {
             "made a store of %d subscriptions and the %d posts in their results, of which %d keep"
                 + " matches that today's words would change%n",
             tally.subscriptions(), tally.posts(), tally.amended());
+        RestoreStock.tellOfLeftOut(
+            tally.leftOut().size(),
+            tally.leftOut().stream()
+                .limit(10)
+                .map(String::valueOf)
+                .collect(Collectors.joining(", ")));
         System.out.println(
             seconds == 0
                 ? "these posts stay until they are withdrawn; to let them expire, restore into"
                     + " empty folders with --lifetime SECONDS"
                 : "these posts expire from " + Instant.ofEpochMilli(expiry) + " on, oldest first");
         Path folder = dir.resolve(WORKSHOP).resolve(BackupManifest.FILES);
-        return new Stock(folder, BackupManifest.checksums(folder, disk.list()));
+        return new RestoreStock(folder::resolve, BackupManifest.checksums(folder, disk.list()));
       }
     }
   }

@@ -8,6 +8,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.nearwatch.runtime.Durably;
@@ -16,13 +17,17 @@ import org.nearwatch.runtime.LevelMark;
 /**
  * What a restore puts into one node's folder.
  *
- * @param source the folder that has the files to be copied
+ * @param source where each file to be copied is
  * @param copied their checksums, by name
  * @param made the other files, by name
  * @param level the format level of the backup
  */
 record RestoredFolder(
-    Path folder, Path source, Map<String, Long> copied, Map<String, byte[]> made, int level) {
+    Path folder,
+    Function<String, Path> source,
+    Map<String, Long> copied,
+    Map<String, byte[]> made,
+    int level) {
   /** The files get their real folders only once all nodes' are there. */
   private static final String DRAFT = "restoring";
 
@@ -73,7 +78,7 @@ record RestoredFolder(
     Path draft = folder.resolve(DRAFT);
     FileUtils.cleanDirectory(draft.toFile());
     for (var each : copied.entrySet()) {
-      Path from = source.resolve(each.getKey());
+      Path from = source.apply(each.getKey());
       Path to = draft.resolve(each.getKey());
       try (OutputStream out = Files.newOutputStream(to)) {
         if (each.getValue() != BackupManifest.copy(from, out)) {

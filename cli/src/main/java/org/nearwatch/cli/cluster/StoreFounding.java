@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -50,8 +51,8 @@ final class StoreFounding {
   /** The shards answer so many questions at a time, side by side. */
   private static final int BATCH = 1024;
 
-  /** What the store has, and how many of its posts needed an amendment. */
-  record Tally(long subscriptions, long posts, int amended) {}
+  /** What the store has, how many of its posts needed an amendment, and what no group had. */
+  record Tally(long subscriptions, long posts, int amended, List<Long> leftOut) {}
 
   /** Gives records in the order of their positions, and then null. */
   private interface Source {
@@ -77,6 +78,7 @@ final class StoreFounding {
   private final Amendments amendments = new Amendments();
   private final Resplitter resplitter = new Resplitter();
   private final List<ShardDraft> shards = new ArrayList<>();
+  private final SortedSet<Long> leftOut = new TreeSet<>();
   private long subscriptions;
   private long posts;
   private boolean amendedMore;
@@ -123,7 +125,7 @@ final class StoreFounding {
         amendedMore = false;
         long differing = check();
         if (differing == 0) {
-          return new Tally(subscriptions, posts, amendments.posts());
+          return new Tally(subscriptions, posts, amendments.posts(), List.copyOf(leftOut));
         } else if (!amendedMore) {
           throw new IOException(
               ("nothing was restored, since a store would change the result of the subscription"
@@ -155,7 +157,10 @@ final class StoreFounding {
         copies.add(head.stored().record());
         advance(head.source(), heads);
       }
-      if (Records.kind(copies.getFirst(), 0) == Records.SUBSCRIBE) {
+      copies.removeIf(record -> record.length == 0);
+      if (copies.isEmpty()) {
+        leftOut.add(position);
+      } else if (Records.kind(copies.getFirst(), 0) == Records.SUBSCRIBE) {
         addSubscribe(position, copies.getFirst());
       } else {
         addPost(position, copies.getFirst());
@@ -206,7 +211,14 @@ final class StoreFounding {
     long differing = 0;
     for (SavedGroup group : groups.keySet()) {
       List<Result> results = new ArrayList<>();
-      group.atEndOf(feed).forEachSubscription(view -> results.add(resultOf(view)));
+      group
+          .atEndOf(feed)
+          .forEachSubscription(
+              view -> {
+                if (!leftOut.contains(view.position())) {
+                  results.add(resultOf(view));
+                }
+              });
       for (List<Result> batch : results.stream().gather(Gatherers.windowFixed(BATCH)).toList()) {
         List<List<List<StoredMatch>>> byShard =
             shards.parallelStream().map(shard -> ask(shard, batch)).toList();
@@ -233,7 +245,7 @@ final class StoreFounding {
       int[] oldTerms = IntStream.range(0, view.termCount()).map(view::term).sorted().toArray();
       return new Result(
           new Question(subscribe, view.position(), reach, Question.MAX_COUNT),
-          held,
+          Arrays.stream(held).filter(post -> !leftOut.contains(post)).toArray(),
           Amendments.kindOf(oldTerms, subscribe));
     } catch (IOException e) {
       throw new UncheckedIOException(e);

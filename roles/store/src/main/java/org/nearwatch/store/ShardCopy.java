@@ -19,6 +19,7 @@ import org.nearwatch.core.plan.Losses;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Shard;
 import org.nearwatch.core.record.Tick;
+import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.feed.History;
 import org.nearwatch.feed.Runs;
 import org.nearwatch.store.index.Contents;
@@ -79,6 +80,9 @@ final class ShardCopy {
 
   /** The end of the gap that it stands in, until a tick has taken it across; otherwise 0. */
   private long landing;
+
+  /** It has no live subscribe in any gap up to here. */
+  private long shedThrough;
 
   private long reloadAtMillis = Long.MIN_VALUE;
 
@@ -568,6 +572,7 @@ final class ShardCopy {
     position = 0;
     landing = 0;
     met = null;
+    shedThrough = 0;
     trail = LeapTrail.NONE;
     reloadAtMillis = Long.MAX_VALUE;
   }
@@ -675,13 +680,36 @@ final class ShardCopy {
           return;
         }
       }
-      if (unproven.isEmpty()) {
+      if (unproven.isEmpty() && shedLostSubscribes()) {
         comparison.note(
             new Comparison.Mark(position, checksum, trail.name(), open.contents().digest()),
             tick.wallMillis());
       }
       open.upkeep().run(position, checksum, trail, ancestry);
     }
+  }
+
+  /**
+   * Removes those in the gaps that it has crossed, which its kept files still have. Copies do so at
+   * different positions, so they compare no digests until this says that none is left.
+   */
+  private boolean shedLostSubscribes() {
+    long leaptTo = losses().leaptToBy(position);
+    // A node of 0.4.0 counts on the live files to take a recovery back.
+    if (shedThrough != leaptTo && level() > FormatLevel.FIRST) {
+      var _ =
+          read(
+              contents -> {
+                for (Losses.Gap gap : losses().gaps()) {
+                  if (gap.before() <= leaptTo) {
+                    contents.removeSubscribesIn(gap);
+                  }
+                }
+                shedThrough = leaptTo;
+              });
+    }
+    // The feed may tell of a leap before the plan does.
+    return shedThrough == leaptTo && trail.nameBy(losses().leaptTo()) == trail.name();
   }
 
   boolean has(Predicate<Contents> test) {

@@ -238,6 +238,7 @@ final class ShardDownload extends Download {
   /** The copy stops first, or its next checkpoint would take this one's place. */
   private void save(ShardCheckpoint fetched, Contents contents) {
     atDisk = true;
+    shop.env.level().expect(contents.level());
     copy.close();
     copy.shelf.save(
         () -> fetched,

@@ -64,6 +64,8 @@ class FurthestCopyTest {
     assertThat(rig.figure("s1", "copies_fetched_total")).isZero();
 
     rig.restartOn("s1", sound);
+    // The other node may be live already, with the damaged copy.
+    rig.await("a sound copy", () -> rig.figure("s0", "shards_sourceless") == 0);
     LeapTest.checkEachAndGoOn(rig);
   }
 

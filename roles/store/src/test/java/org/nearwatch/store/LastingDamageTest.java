@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.io.Address;
+import org.nearwatch.core.plan.Extent;
+import org.nearwatch.core.record.Records;
 import org.nearwatch.feed.Write;
+import org.nearwatch.storage.Pins;
 import org.nearwatch.storage.Stored;
 import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimDisk;
@@ -203,6 +207,49 @@ class LastingDamageTest {
     rig.world.runFor(30_000);
 
     assertThat(rig.figure("s0", "shards_live")).as("live shards").isEqualTo(Rig.SHARDS);
+  }
+
+  @Test
+  void aRestoreLeavesOutJustWhatTheBackupLacks() throws IOException {
+    damageTheOnlyCopy();
+    int readable = readablePosts();
+    SimNode machine = rig.world.node(new Address("backup", 1));
+    assertThat(backUpTo(machine)).doesNotContainNull();
+    SimDisk restored = machine.disk().copy();
+
+    var result = new ShardSalvage(machine.disk(), 0).write(restored, rig.wallMillis());
+    rig.restartOn("s0", restored);
+    rig.world.runFor(10_000);
+
+    assertThat(result.leftOut().size()).isEqualTo(rig.truth.live.size() - readable);
+    rig.truth.live.keySet().removeIf(post -> result.leftOut().meets(post, post));
+    assertThat(rig.figure("s0", "stored_posts")).isEqualTo(readable);
+    assertThat(readablePosts()).isEqualTo(readable);
+    assertThat(rig.status("s0").troubles()).isEmpty();
+  }
+
+  @Test
+  @KnownBug(
+      value = "a group is rebuilt with all of its subscribes or not at all",
+      failsWith = "[a page of the other subscribes]")
+  void aSubscribeThatNoNodeCanReadKeepsNoOtherFromBeingRebuilt() {
+    byte[] subscribe = Records.subscribe(0, 0, 1, "red".getBytes(UTF_8), new byte[600]);
+    rig.log.append(Collections.nCopies(40, new Write(subscribe, null)));
+    rig.trimPast(rig.committed);
+    rig.world.runFor(5000);
+    rig.damage("s0", 0, 0.3);
+    var all = new Extent.Range(Integer.MIN_VALUE, Integer.MAX_VALUE);
+
+    Rig.Heard<Pins> heard =
+        rig.call(
+            reply ->
+                rig.client.pins(
+                    0,
+                    new Extent(0, all, all, new Extent.Range(0, Integer.MAX_VALUE)),
+                    Pins.Cursor.START,
+                    reply));
+
+    assertThat(heard.answer).as("a page of the other subscribes").isNotNull();
   }
 
   private void addSecondNode() {

@@ -236,6 +236,7 @@ class LeapTest {
     rig.forceRecoveryFrom(behind);
 
     assertThat(listed(rig)).containsExactly(kept);
+    rig.await("its removal", () -> rig.figure("s0", "stored_subscribes") == 1);
   }
 
   @Test

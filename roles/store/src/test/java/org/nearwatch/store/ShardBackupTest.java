@@ -3,11 +3,23 @@ package org.nearwatch.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.io.Address;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.core.record.PostFacts;
+import org.nearwatch.core.record.Renewal;
+import org.nearwatch.core.wire.Format;
+import org.nearwatch.core.wire.FormatLevel;
+import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.feed.Edit;
+import org.nearwatch.feed.Edit.Name;
+import org.nearwatch.feed.Write;
+import org.nearwatch.storage.Sharding;
 import org.nearwatch.testkit.SimNode;
 
 class ShardBackupTest {
@@ -67,6 +79,36 @@ class ShardBackupTest {
 
       assertThat(take(0, "s0", rig.end)).isNotNull();
     }
+  }
+
+  /** Its plan may say otherwise, if the log has lost its finalize. */
+  @Test
+  void aShardWithARenewalKeepsOutAReleaseThatKnowsNone() throws IOException {
+    long post = rig.truth.anyLive();
+    byte[] id = rig.truth.live.get(post).id().getBytes(StandardCharsets.UTF_8);
+    int shard = Sharding.ofPost(id, post, Rig.SHARDS);
+    List<Integer> marks = new ArrayList<>();
+    SimNode other = rig.world.node(new Address("other", 1));
+    Env env = other.boot();
+    var marking =
+        new ShardBackup(
+            new Env(env.loop(), env.network(), env.disk(), new FormatLevel(2, 1, marks::add)));
+    rig.world.runFor(100);
+    marking.take(rig.plan(), shard, rig.machine("s0").address(), 0, outcomes::add);
+    rig.await("the shard", () -> outcomes.size() == 1);
+    assertThat(marks).isEmpty();
+
+    byte[] renewal = Renewal.of(post, id, PostFacts.NEVER);
+    Edit edit = new Edit(rig.committed, new Name(1, 1), false, post, List.of(), null, renewal);
+    rig.log.append(List.of(new Write(edit.toRecord(), null)));
+    long at = rig.committed;
+    rig.await("a checkpoint", () -> rig.status("s0").durablePosition() >= at);
+    marking.take(rig.plan(), shard, rig.machine("s0").address(), at, outcomes::add);
+    rig.await("the shard", () -> outcomes.size() == 2);
+
+    assertThat(marks).containsExactly(2);
+    assertThat(other.disk().readAll(outcomes.getLast().files().getLast()))
+        .containsSequence(new Format("nearwatch-segment", 2).write(new WireWriter()).toBytes());
   }
 
   @Test

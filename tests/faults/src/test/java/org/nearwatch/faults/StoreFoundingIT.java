@@ -77,6 +77,33 @@ class StoreFoundingIT {
   }
 
   @Test
+  void writesThatTheBackupLacksAreLeftOutAndChangeNoOtherResult() throws Exception {
+    Path dir = unpack("backup-words-0.3.0");
+    Path manifest = dir.resolve("backup/backup.json");
+    Files.writeString(
+        manifest, Files.readString(manifest).replaceAll("\"bodies-0000000b00000001\"[^,]*,", ""));
+
+    assertThat(run(nearwatch(restore(dir)))).containsPattern("left out [1-9]");
+
+    try (var cluster = start(dir)) {
+      List<Integer> statuses =
+          Programs.sideBySide(
+              results(dir),
+              before -> {
+                var now =
+                    cluster.answer(
+                        "GET", "/v1/subscriptions/" + before.required("id").asText(), "");
+                if (now.statusCode() == 200) {
+                  assertThat(ApiJson.parse(now.body()).required("matches"))
+                      .isEqualTo(before.required("matches"));
+                }
+                return now.statusCode();
+              });
+      assertThat(statuses).containsOnly(200, 410);
+    }
+  }
+
+  @Test
   @KnownBug(
       value = "without a new store, a subscription keeps the spellings of its release",
       failsWith = "the keywords of old searches that differ from new ones")

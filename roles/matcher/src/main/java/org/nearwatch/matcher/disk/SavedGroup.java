@@ -111,7 +111,7 @@ public final class SavedGroup {
       this.wanted = wanted;
     }
 
-    /** Null after the last. A post's body may lack words. */
+    /** Null after the last. A post's body may lack words. One that the backup lacks is empty. */
     public @Nullable Stored next() throws IOException {
       long at = wanted.take();
       while (open == null || open.lastPosition() < at) {
@@ -122,21 +122,19 @@ public final class SavedGroup {
         if (at > position()) {
           return null;
         } else if (!files.hasNext()) {
-          throw lacks(at);
+          return lacking(at);
         }
         open = BodySegment.open(disk, files.next());
       }
       byte[] record = open.read(at);
       if (record == null) {
-        throw lacks(at);
+        return lacking(at);
       }
       return new Stored(at, record);
     }
 
-    private IOException lacks(long at) {
-      return new IOException(
-          "the backup of group %d lacks the write at position %d"
-              .formatted(checkpoint.group(), at));
+    private static Stored lacking(long at) {
+      return new Stored(at, new byte[0]);
     }
   }
 }

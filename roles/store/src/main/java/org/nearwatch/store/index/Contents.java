@@ -117,12 +117,26 @@ public final class Contents {
     segments(runs).forEach(IndexSegment::close);
   }
 
-  /**
-   * A subscribe that the feed has lost is given to nobody. It is kept all the same, since the
-   * recovery that lost it may be taken back.
-   */
+  /** A subscribe that the feed has lost is given to nobody. */
   public void hideLostSubscribes(Losses latest) {
     losses = latest;
+  }
+
+  /** Removes the subscribes in a gap. If it throws, it may have removed some. */
+  public void removeSubscribesIn(Losses.Gap gap) throws IOException {
+    LongList lost = new LongArrayList();
+    for (Run run : runs) {
+      run.visit(
+          Key.SUBSCRIBE, gap.after() + 1, 0, gap.before() - 1, (position, _) -> lost.add(position));
+    }
+    for (long position : lost) {
+      remove(Records.SUBSCRIBE, position, () -> {});
+    }
+  }
+
+  /** The format level that a release must know to read them. */
+  public int level() {
+    return IndexSegment.level(runs.stream().anyMatch(run -> run.hasRenewals));
   }
 
   /** Adds a post or a subscribe, which is later than all so far. */

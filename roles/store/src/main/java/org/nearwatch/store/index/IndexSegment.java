@@ -7,6 +7,7 @@ import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.DiskFile;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.wire.Format;
+import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.storage.Stored;
 
@@ -27,7 +28,11 @@ import org.nearwatch.storage.Stored;
  * </pre>
  */
 final class IndexSegment extends Run {
-  static final Format FORMAT = new Format("nearwatch-segment", 1);
+  /** A release that knows no renewals would let their posts expire early. */
+  static final int RENEWALS_LEVEL = 2;
+
+  /** Its version goes by its docs, since a store outlives a finalize that the log loses. */
+  static final Format FORMAT = new Format("nearwatch-segment", 1).raisedAt(RENEWALS_LEVEL);
 
   static final int ROW_BYTES = 20;
   static final int PLACE = 4;
@@ -71,7 +76,7 @@ final class IndexSegment extends Run {
     long end = file.length() - Integer.BYTES;
     int length = in.at(end).readInt();
     WireReader footer = new WireReader(in.at(end - length).readBytes(length));
-    FORMAT.expect(footer);
+    var _ = FORMAT.expectSince(FORMAT.oldest(), footer);
     writtenAtMillis = footer.i64();
     size = footer.varint();
     firstPosition = footer.varlong();
@@ -88,6 +93,10 @@ final class IndexSegment extends Run {
     hasRenewals = footer.hasMore();
     renewals = hasRenewals ? BitSet.valueOf(footer.longs()) : new BitSet();
     states = States.allLive(size);
+  }
+
+  static int level(boolean hasRenewals) {
+    return hasRenewals ? RENEWALS_LEVEL : FormatLevel.FIRST;
   }
 
   /** It blocks. All its docs are live at first. */

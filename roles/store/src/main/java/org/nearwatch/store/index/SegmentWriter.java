@@ -59,7 +59,11 @@ final class SegmentWriter {
 
   void finish(long wallMillis, Tables tables, Sorted postings) throws IOException {
     LongSummaryStatistics range = Arrays.stream(positions).summaryStatistics();
-    WireWriter footer = IndexSegment.FORMAT.write(new WireWriter()).i64(wallMillis);
+    WireWriter footer =
+        IndexSegment.FORMAT
+            .at(IndexSegment.level(!renewals.isEmpty()))
+            .write(new WireWriter())
+            .i64(wallMillis);
     int rows = Math.toIntExact(out.length());
     footer.varint(size).varint(range.getMin()).varint(range.getMax()).varint(rows);
     for (int doc = 0; doc < size; doc++) {

@@ -53,7 +53,7 @@ public final class Stretches {
   }
 
   /** How many positions it has. */
-  long size() {
+  public long size() {
     return ends.entrySet().stream().mapToLong(each -> each.getValue() - each.getKey() + 1).sum();
   }
 

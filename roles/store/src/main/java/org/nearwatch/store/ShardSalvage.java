@@ -1,0 +1,67 @@
+package org.nearwatch.store;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.nearwatch.core.io.Disk;
+import org.nearwatch.core.record.Terms;
+import org.nearwatch.store.index.Image;
+import org.nearwatch.store.index.Patch;
+import org.nearwatch.store.index.SegmentFile;
+import org.nearwatch.store.index.Stretches;
+import org.nearwatch.store.index.Wreck;
+
+/**
+ * Makes a backup's shard sound, without the records that it lacks. A restored cluster is another
+ * one, so no old folder could ever bring those back. The same backup gives the same bytes. All
+ * methods block.
+ */
+public final class ShardSalvage {
+  private static final long SEGMENT_HEAP_BYTES = 16 << 20;
+
+  /** All files of the shard, some of which are still the backup's, and the records left out. */
+  public record Result(List<String> files, Stretches leftOut) {}
+
+  private final ShardCheckpoint checkpoint;
+  private final Wreck wreck;
+
+  public ShardSalvage(Disk backup, int shard) throws IOException {
+    checkpoint = ShardCheckpoint.load(shard, backup, Shelf.checkpointName(shard));
+    wreck = checkpoint.wreck(backup);
+  }
+
+  /** Whether the shard has a bad block. */
+  public boolean isNeeded() {
+    return IntStream.range(0, checkpoint.image().parts().size())
+        .anyMatch(part -> wreck.endIfSound(part, 0).isEmpty());
+  }
+
+  /** Writes the checkpoint, and segments that bear this time of day for those with bad blocks. */
+  public Result write(Disk disk, long wallMillis) throws IOException {
+    List<Image.Part> parts = new ArrayList<>();
+    List<Stretches> leftOut = new ArrayList<>();
+    for (int part = 0; part < checkpoint.image().parts().size(); part++) {
+      Image.Part old = checkpoint.image().parts().get(part);
+      if (wreck.endIfSound(part, 0).isPresent()) {
+        parts.add(old);
+        continue;
+      }
+      Patch patch = wreck.patch(part, 0);
+      if (!wreck.lacksAll(patch.lacking())) {
+        throw new IOException("cannot read " + old.file().name() + " in the backup");
+      }
+      leftOut.add(patch.lacking());
+      for (long salt = old.file().salt(); patch.hasMore(); ) {
+        salt = Terms.mix(salt + 1);
+        String name = Shelf.segmentName(checkpoint.shard(), salt);
+        parts.add(patch.writeSome(disk, name, salt, wallMillis, SEGMENT_HEAP_BYTES));
+      }
+    }
+    Image image = new Image(0, 0, checkpoint.image().superseded(), List.copyOf(parts), 0);
+    List<String> files = new ArrayList<>(List.of(Shelf.checkpointName(checkpoint.shard())));
+    checkpoint.with(image).save(disk, files.getFirst());
+    image.files().stream().map(SegmentFile::name).forEach(files::add);
+    return new Result(files, Stretches.union(leftOut));
+  }
+}
