@@ -141,6 +141,7 @@ final class Asker {
     final StoreQuery<T> query;
     final StoreClient.Reply<T> reply;
     boolean wasSent;
+    long silenceMillis = SILENCE_MILLIS;
 
     Ask(int shard, long leastPosition, StoreQuery<T> query, StoreClient.Reply<T> reply) {
       this.shard = shard;
@@ -156,7 +157,7 @@ final class Asker {
       for (int i = 0; i < holders.size(); i++) {
         Line line = holders.get(Math.floorMod(Terms.mix(number) / 2 + i, holders.size()));
         boolean owes = line.owed.containsKey(number);
-        if (owes && !line.isSilent()) {
+        if (owes && !line.isSilentFor(silenceMillis)) {
           return;
         } else if (!owes
             && line.hasRoomFor(query)
@@ -246,7 +247,11 @@ final class Asker {
     }
 
     boolean isSilent() {
-      return !owed.isEmpty() && loop.nowMillis() - heardAtMillis >= SILENCE_MILLIS;
+      return isSilentFor(SILENCE_MILLIS);
+    }
+
+    boolean isSilentFor(long millis) {
+      return !owed.isEmpty() && loop.nowMillis() - heardAtMillis >= millis;
     }
 
     boolean goesBefore(Line other, int shard) {
@@ -302,6 +307,8 @@ final class Asker {
       Integer bytes = word == Word.WORKING ? owed.get(number) : owed.remove(number);
       Ask<?> ask = bytes != null ? asks.get(number) : null;
       if (ask != null && word == Word.WORKING) {
+        // These are the long asks of a busy store, which can least afford to do them twice.
+        ask.silenceMillis = Math.max(SILENCE_MILLIS, patienceMillis / 2);
         ask.deadlineMillis = loop.nowMillis() + patienceMillis;
       } else if (ask != null && word == Word.ANSWER) {
         ask.take(in, from.version());

@@ -12,6 +12,7 @@ import org.nearwatch.core.record.IndexTerms;
 import org.nearwatch.core.record.PostWords;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SameLetters;
 
 /** The words that a gateway stores, and the comparison that a matcher makes of them. */
 final class Stored {
@@ -39,7 +40,8 @@ final class Stored {
   /** As a router finds it. It fails unless the store would find the same spellings. */
   static boolean mentions(String post, String keywords) {
     var batch = new RecordBatch();
-    batch.add(1, Records.subscribe(0, 0, 1, keywords.getBytes(UTF_8), new byte[0]));
+    byte[] subscribe = Records.subscribe(0, 0, 1, keywords.getBytes(UTF_8), new byte[0]);
+    batch.add(1, subscribe);
     byte[] record = Records.post(0, 0, post.getBytes(UTF_8), new byte[0]);
     batch.add(2, record);
     var filed = new IntOpenHashSet();
@@ -60,6 +62,11 @@ final class Stored {
       }
       any |= isRouted;
     }
+    assertThat(
+            SameLetters.among(SameLetters.spellingsIn(subscribe)).stream()
+                .anyMatch(inStore::mentionsAny))
+        .as("the store finds any of %s in %s", keywords, post)
+        .isEqualTo(any);
     return any;
   }
 

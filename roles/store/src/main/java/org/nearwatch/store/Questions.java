@@ -20,6 +20,12 @@ final class Questions {
   /** One or two milliseconds. A question that needs more than one such step is costly. */
   private static final long STEP_EFFORT = 1 << 20;
 
+  /**
+   * One for more posts may take a step for each so many. It stands for a crowd, all of whom would
+   * otherwise ask for themselves.
+   */
+  private static final int POSTS_A_STEP = 32;
+
   final Pace pace;
   final UnsweptMatches unswept = new UnsweptMatches();
 
@@ -31,6 +37,9 @@ final class Questions {
   private @Nullable Inquiry inquiry;
   private int answered;
   private long beganAt = Long.MAX_VALUE;
+
+  /** The one field that the loop reads during a turn. */
+  private volatile boolean hasMoved;
 
   private Questions(Pace pace, boolean areOfThePast) {
     this.pace = pace;
@@ -74,7 +83,11 @@ final class Questions {
   void takeTurn(View view) throws IOException {
     while (!left.isEmpty()) {
       inquiry = inquiry == null ? left.getFirst().apply(view) : inquiry;
-      boolean done = inquiry.advance(view, STEP_EFFORT);
+      boolean done = false;
+      for (int posts = 0; !done && posts < inquiry.count(); posts += POSTS_A_STEP) {
+        done = inquiry.advance(view, STEP_EFFORT);
+        hasMoved = true;
+      }
       if (!done && pace == Pace.AT_ANY_COST) {
         return;
       }
@@ -90,6 +103,15 @@ final class Questions {
       answered++;
       inquiry = null;
     }
+  }
+
+  /** On the loop, even during a turn: whether a step has ended since this was last asked. */
+  boolean takeMoved() {
+    if (!hasMoved) {
+      return false;
+    }
+    hasMoved = false;
+    return true;
   }
 
   /** On the loop: looks for posts that should have left. A past that has one is not told. */

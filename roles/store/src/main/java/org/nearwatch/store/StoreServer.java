@@ -52,7 +52,7 @@ final class StoreServer implements LinkHandler {
   /** So many asks are searched for at once, and one more of those that may take any time. */
   private static final int SEARCHERS = 4;
 
-  /** A turn that takes longer is stuck, as on a disk that hangs. */
+  /** A turn that ends no step for so long is stuck, as on a disk that hangs. */
   private static final long TURN_MILLIS = 1000;
 
   /** A shard's page of subscribes ends once it has so much. */
@@ -237,6 +237,11 @@ final class StoreServer implements LinkHandler {
 
     void reassure() {
       long now = loop.nowMillis();
+      running.replaceAll(
+          (ask, stuckAt) ->
+              ask.task() instanceof Nearest(Questions all) && all.takeMoved()
+                  ? now + turnMillis
+                  : stuckAt);
       List<Ask> moving =
           running.entrySet().stream()
               .filter(each -> now < each.getValue())

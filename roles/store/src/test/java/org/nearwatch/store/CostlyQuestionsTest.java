@@ -16,8 +16,10 @@ import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -154,6 +156,38 @@ class CostlyQuestionsTest {
     assertThat(merges).isGreaterThan(10);
   }
 
+  /** A model's number has many, and nearly every post has most of their words. */
+  @Test
+  void sixteenSpellingsTakeLittleMoreEffortThanOne() throws IOException {
+    for (int i = 0; i < 2000; i++) {
+      add(post("a 1 b 2 c 3 d 4 a1 b2 c3 d4 " + (i % 2 == 0 ? "red" : "lamp"), List.of()));
+    }
+    add(post("a 1 b2 c 3 d4 red lamp", List.of()));
+    checkpoint();
+    List<String> spellings = List.of("red lamp");
+    for (String part : List.of("d 4 ", "c 3 ", "b 2 ", "a 1 ")) {
+      spellings =
+          spellings.stream()
+              .flatMap(rest -> Stream.of(part + rest, part.replaceFirst(" ", "") + rest))
+              .toList();
+    }
+
+    assertThat(stepsToFindTheLastPost(spellings))
+        .isLessThan(2 * stepsToFindTheLastPost(List.of("a 1 b2 c 3 d4 red lamp")));
+  }
+
+  private int stepsToFindTheLastPost(List<String> spellings) throws IOException {
+    byte[] words = String.join("\n", spellings).getBytes(UTF_8);
+    byte[] subscribe = Records.subscribe(0, 0, 1, words, new byte[1]);
+    Steps inquiry = new Steps(contents, new Question(subscribe, 0, Reach.EVERYWHERE, 2));
+    int steps = 1;
+    while (!inquiry.advance(1000)) {
+      steps++;
+    }
+    assertThat(inquiry.matches()).extracting(StoredMatch::position).containsExactly(position);
+    return steps;
+  }
+
   @Test
   void aViewOutlivesTheMergeOfItsSegments() throws IOException {
     add(post("bike", List.of()));
@@ -237,6 +271,57 @@ class CostlyQuestionsTest {
     assertThat(searches)
         .as("so the log can strike the post")
         .allMatch(each -> each.position == rig.end);
+  }
+
+  @Test
+  void aQuestionForACrowdIsNotCostlyJustForItsManyMatches() {
+    Rig rig = withLongPosts("a");
+    Question survey = question("bike", new byte[0], Question.MAX_COUNT);
+
+    Rig.Heard<List<Optional<List<StoredMatch>>>> heard =
+        rig.call(reply -> rig.client.nearest(List.of(survey), rig.end, reply));
+
+    assertThat(heard.answer.getFirst().map(List::size)).hasValue(800);
+  }
+
+  @Test
+  void searchesThatAreUnderWayAreNotAskedOfAnotherCopyForAShortStall() {
+    Rig rig = withLongPosts("a", "b");
+    List<String> stores = List.of("s0", "s1");
+    LongSupplier answered =
+        () ->
+            stores.stream().mapToLong(each -> (long) rig.figure(each, "asks_answered_total")).sum();
+    long before = answered.getAsLong();
+    List<Rig.Heard<List<StoredMatch>>> searches = new ArrayList<>();
+    for (int i = 0; i < 80; i++) {
+      searches.add(new Rig.Heard<>());
+      rig.client.nearestAtAnyCost(
+          question("bike\nbroken", new byte[0], 1), rig.end, searches.getLast());
+    }
+    rig.world.runFor(200);
+
+    stores.forEach(each -> rig.machine(each).setPaused(true));
+    rig.world.runFor(400);
+    stores.forEach(each -> rig.machine(each).setPaused(false));
+
+    rig.await("all answers", () -> searches.stream().allMatch(each -> each.position > 0));
+    rig.world.runFor(5000);
+    assertThat(answered.getAsLong() - before).isEqualTo((long) Rig.SHARDS * searches.size());
+  }
+
+  private Rig withLongPosts(String... hosts) {
+    Rig rig = new Rig(1, hosts);
+    rig.awaitWhole();
+    for (int i = 0; i < 800; i += 40) {
+      Write broken = new Write(post("bike broken" + " x".repeat(8000), List.of()), null);
+      rig.end = rig.log.append(Collections.nCopies(40, broken)).getLast().position();
+    }
+    for (int i = 0; i < hosts.length; i++) {
+      String store = "s" + i;
+      rig.await(
+          "the posts", () -> rig.status(store).ready() && rig.status(store).position() >= rig.end);
+    }
+    return rig;
   }
 
   private static List<String> namesWithOneHash(String stem) {

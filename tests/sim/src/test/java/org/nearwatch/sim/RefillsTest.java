@@ -42,6 +42,21 @@ class RefillsTest {
   }
 
   @Test
+  void whenEveryRefillIsSlowTheOtherCopyStillLeavesThemToTheSource() {
+    Bazaar bazaar = new Bazaar();
+    long lamp = bazaar.write(lamp(1));
+    bazaar.delay(Role.STORE, Role.MATCHER, 500);
+
+    for (int north = 0; north < 50; north++) {
+      bazaar.write(search(north, true));
+      bazaar.world.runFor(200);
+    }
+
+    assertThat(bazaar.cluster.total("fill_questions_total")).isBetween(50L, 65L);
+    assertThat(bazaar.result(bazaar.subscribe(true))).containsExactly(lamp);
+  }
+
+  @Test
   void trapTheStoreIsReadAtOrPastTheWiden() {
     Bazaar bazaar = new Bazaar();
     bazaar.delay(Role.LOG, Role.STORE, 600);

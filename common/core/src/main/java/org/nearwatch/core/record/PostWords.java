@@ -3,6 +3,7 @@ package org.nearwatch.core.record;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,13 @@ import org.jspecify.annotations.Nullable;
  * that counts.
  */
 public final class PostWords {
+  /** The post's other spellings. */
+  private record Others(String letters, KeywordScan scan, int slots) {
+    boolean have(String keyword) {
+      return scan.finds(keyword.getBytes(ISO_8859_1), 0, keyword.length(), 0, slots);
+    }
+  }
+
   private final byte[] post;
   private final int from;
 
@@ -19,10 +27,9 @@ public final class PostWords {
 
   private final String text;
 
-  /** Null until it is needed. */
-  private @Nullable Respelling respelling;
-
-  private @Nullable KeywordScan scan;
+  // Null until they are needed.
+  private @Nullable String typedLetters;
+  private @Nullable Others others;
 
   public PostWords(byte[] post) {
     this.post = post;
@@ -37,19 +44,41 @@ public final class PostWords {
 
   /** Whether a word or a phrase, given with a char for each byte, begins at one of the words. */
   public boolean mentions(String keyword) {
-    return hasAsTyped(keyword) || hasRespelled(keyword);
+    return mentionsAny(new SameLetters(SameLetters.lettersOf(keyword), List.of(keyword)));
   }
 
-  private boolean hasRespelled(String keyword) {
-    int to = Records.wordsTo(post, 0);
-    if (!Respelling.isIn(post, from, to)) {
-      return false;
-    } else if (respelling == null || scan == null) {
-      respelling = new Respelling();
-      respelling.read(post, from, to);
-      scan = new KeywordScan(respelling);
+  /** The same for many spellings, at about the cost of one if the post has none of them. */
+  public boolean mentionsAny(SameLetters keyword) {
+    List<String> spellings = keyword.spellings();
+    if (spellings.size() == 1) {
+      return hasAsTyped(spellings.getFirst()) || hasRespelled(keyword);
     }
-    return scan.finds(keyword.getBytes(ISO_8859_1), 0, keyword.length(), 0, respelling.slots);
+    return hasRespelled(keyword)
+        || (typedLetters().contains(keyword.letters())
+            && spellings.stream().anyMatch(this::hasAsTyped));
+  }
+
+  private boolean hasRespelled(SameLetters keyword) {
+    return Respelling.isIn(post, from, Records.wordsTo(post, 0))
+        && others().letters().contains(keyword.letters())
+        && keyword.spellings().stream().anyMatch(others()::have);
+  }
+
+  private String typedLetters() {
+    if (typedLetters == null) {
+      typedLetters = SameLetters.lettersOf(text);
+    }
+    return typedLetters;
+  }
+
+  private Others others() {
+    if (others == null) {
+      var all = new Respelling();
+      all.read(post, from, Records.wordsTo(post, 0));
+      String letters = new String(all.letters, 0, all.starts[all.slots], ISO_8859_1);
+      others = new Others(letters, new KeywordScan(all), all.slots);
+    }
+    return others;
   }
 
   private boolean hasAsTyped(String keyword) {

@@ -30,6 +30,9 @@ final class Needs {
   /** Takes a few milliseconds. The engine keeps the rest for the next turn. */
   private static final int DRAINED_A_TURN = 8192;
 
+  private static final long LEAST_PATIENCE_MILLIS = 300;
+  private static final long MOST_PATIENCE_MILLIS = 3000;
+
   /** The most urgent first. */
   enum Urgency {
     SHORT_AND_WATCHED,
@@ -44,14 +47,22 @@ final class Needs {
       return want.isWatched() ? WATCHED : ROUTINE;
     }
 
-    /** How long the source is left to it. It normally takes two ticks and a question. */
-    long patienceMillis() {
-      return this == ROUTINE ? 3000 : 300;
+    /**
+     * How long the source is left to it. That is normally far more than it takes. If a busy cluster
+     * did not get more, it would have to do everything twice.
+     */
+    long patienceMillis(long refillMillis) {
+      return switch (this) {
+        // The source does not know of this copy's reader.
+        case SHORT_AND_WATCHED, WATCHED -> LEAST_PATIENCE_MILLIS;
+        case SHORT -> Math.clamp(refillMillis, LEAST_PATIENCE_MILLIS, MOST_PATIENCE_MILLIS);
+        case ROUTINE -> MOST_PATIENCE_MILLIS;
+      };
     }
   }
 
   private static final class Queue {
-    /** With the time at which each is overdue, which rises. */
+    /** With the time at which each came, which rises. */
     final Long2LongLinkedOpenHashMap deferred = new Long2LongLinkedOpenHashMap(0);
 
     final LongLinkedOpenHashSet due = new LongLinkedOpenHashSet(0);
@@ -90,7 +101,7 @@ final class Needs {
   }
 
   /** Learns what the last steps have changed, and says whether anything is wanted. */
-  boolean review(long nowMillis) {
+  boolean review(long nowMillis, long refillMillis) {
     if (engine.wantCount() == 0 && isIdle()) {
       return false;
     }
@@ -106,9 +117,11 @@ final class Needs {
       }
     }
     boolean isSource = standing.isSource();
-    for (Queue queue : queues) {
+    for (Urgency urgency : Urgency.values()) {
+      Queue queue = queue(urgency);
+      long overdueMillis = nowMillis - urgency.patienceMillis(refillMillis);
       while (!queue.deferred.isEmpty()
-          && (isSource || queue.deferred.get(queue.deferred.firstLongKey()) <= nowMillis)) {
+          && (isSource || queue.deferred.get(queue.deferred.firstLongKey()) <= overdueMillis)) {
         queue.due.add(queue.deferred.firstLongKey());
         queue.deferred.removeFirstLong();
       }
@@ -151,7 +164,7 @@ final class Needs {
         // The source has had its time, and does not know of this copy's reader.
         queue.due.add(want.subscription());
       } else {
-        queue.deferred.put(want.subscription(), nowMillis + urgency.patienceMillis());
+        queue.deferred.put(want.subscription(), nowMillis);
       }
     }
   }

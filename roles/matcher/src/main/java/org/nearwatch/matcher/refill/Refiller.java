@@ -67,6 +67,7 @@ public final class Refiller {
   private final FeedWriter writer;
   private final StoreClient store;
   private final Arrears arrears;
+  private final RefillTime refillTime = new RefillTime();
   private final SortedMap<Integer, Needs> byGroup = new TreeMap<>();
 
   private final Lane awaited = new Lane(List.of(Urgency.SHORT_AND_WATCHED, Urgency.WATCHED), false);
@@ -113,8 +114,9 @@ public final class Refiller {
   /** Call it after each step, and often while the feed rests. */
   public void review() {
     wanting.clear();
+    long refillMillis = refillTime.millis(loop.nowMillis());
     for (Needs needs : byGroup.values()) {
-      if (needs.review(loop.nowMillis())) {
+      if (needs.review(loop.nowMillis(), refillMillis)) {
         wanting.add(needs);
       }
     }
@@ -274,6 +276,7 @@ public final class Refiller {
         @Override
         public void onAnswer(T answer, long position) {
           calls--;
+          refillTime.onStep(beganMillis, loop.nowMillis());
           restUntilMillis = isPaced ? 2 * loop.nowMillis() - beganMillis : restUntilMillis;
           List<Optional<List<StoredMatch>>> answers = each.apply(answer);
           round.shareOut(answers).forEach((needs, answered) -> fill(needs, answered, position));
@@ -301,11 +304,16 @@ public final class Refiller {
     }
 
     private void write(Needs needs, List<Want> wants, byte[] record) {
+      long beganMillis = loop.nowMillis();
+      Runnable back =
+          () -> {
+            writing -= wants.size();
+            refillTime.onStep(beganMillis, loop.nowMillis());
+          };
       boolean taken =
           writer.append(
               List.of(new Write(record, null)),
-              outcomes ->
-                  onOutcome(needs, wants, outcomes.getFirst(), () -> writing -= wants.size()));
+              outcomes -> onOutcome(needs, wants, outcomes.getFirst(), back));
       if (taken) {
         writing += wants.size();
       } else {
@@ -333,7 +341,7 @@ public final class Refiller {
       back.run();
     } else {
       needs.onWritten(wants, outcome.position(), back);
-      needs.review(loop.nowMillis());
+      needs.review(loop.nowMillis(), refillTime.millis(loop.nowMillis()));
       awaited.advance();
       urgent.advance();
     }

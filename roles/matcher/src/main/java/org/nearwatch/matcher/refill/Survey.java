@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.Reach;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SameLetters;
 import org.nearwatch.core.record.SubscribeFacts;
-import org.nearwatch.core.record.Terms;
 import org.nearwatch.engine.Want;
 import org.nearwatch.storage.Question;
 import org.nearwatch.storage.StoredMatch;
@@ -27,8 +27,8 @@ final class Survey {
   private static final int POSTS_A_MEMBER = 16;
   private static final int MOST_POSTS = 512;
 
-  /** Each spelling is a survey, and one more member can make all of them worth asking. */
-  private static final int MOST_SPELLINGS = 16;
+  /** Each is a survey, with all its spellings. One more member can make them all worth asking. */
+  private static final int MOST_KEYWORDS = 16;
 
   /** What a post of the answer takes of the heap, and at most with its attributes. */
   private static final int POST_BYTES = 80;
@@ -48,16 +48,15 @@ final class Survey {
       byte[] subscribe = want.subscribe();
       int latCell = Records.latE7(subscribe, 0) >> CELL_BITS;
       int lonCell = Records.lonE7(subscribe, 0) >> CELL_BITS;
-      List<Subject> all = new ArrayList<>();
-      int to = Records.wordsTo(subscribe, 0);
-      for (int start = Records.wordsFrom(subscribe, 0), end; start < to; start = end + 1) {
-        end = Terms.fieldEnd(subscribe, start, to);
-        String keyword = new String(subscribe, start, end - start, StandardCharsets.ISO_8859_1);
-        all.add(new Subject(latCell, lonCell, want.after() == 0, keyword));
-      }
-      return all.size() == SubscribeFacts.of(subscribe, 0).keywords()
-              && all.size() <= MOST_SPELLINGS
-          ? all.stream().distinct().toList()
+      List<String> spellings = SameLetters.spellingsIn(subscribe);
+      List<Subject> all =
+          SameLetters.among(spellings.stream().distinct().toList()).stream()
+              .map(each -> String.join("\n", each.spellings()))
+              .map(keyword -> new Subject(latCell, lonCell, want.after() == 0, keyword))
+              .toList();
+      return spellings.size() == SubscribeFacts.of(subscribe, 0).keywords()
+              && all.size() <= MOST_KEYWORDS
+          ? all
           : List.of();
     }
   }

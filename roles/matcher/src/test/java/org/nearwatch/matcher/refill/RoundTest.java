@@ -38,11 +38,26 @@ class RoundTest {
     assertThat(round.questions()).hasSize(5).allMatch(each -> each.withAttributes());
   }
 
-  /** If there are filters, only the second of each crowd has one. */
+  @Test
+  void aKeywordIsOneQuestionHoweverManySpellingsItHas() {
+    String spellings = "a 1 b 2\na1 b2\na1 b 2\na 1 b2";
+
+    Round round = gather(10_000, spellings, /* filters= */ false);
+
+    assertThat(round.questions()).hasSize(1);
+    assertThat(new String(round.questions().getFirst().subscribe(), UTF_8)).contains(spellings);
+  }
+
   private static Round gather(int crowd, int spellings, boolean filters) {
+    String words = IntStream.range(0, spellings).mapToObj(i -> "w" + i).collect(joining("\n"));
+    return gather(crowd, words, filters);
+  }
+
+  /** If there are filters, only the second of each crowd has one. */
+  private static Round gather(int crowd, String lines, boolean filters) {
     Needs needs = new Needs(0, new Engine(), new Source(1, true, true, true));
-    byte[] words =
-        IntStream.range(0, spellings).mapToObj(i -> "w" + i).collect(joining("\n")).getBytes(UTF_8);
+    byte[] words = lines.getBytes(UTF_8);
+    int spellings = (int) lines.lines().count();
     byte[] cheap = new Where().between("price", null, new Value("5")).toBytes();
     double far = Double.POSITIVE_INFINITY;
     Round round = new Round();

@@ -18,6 +18,7 @@ public final class Inquiry {
 
   private final NearestSearch search;
   private final long end;
+  private final int count;
   private long searchedThrough;
   private @Nullable Visit visit;
 
@@ -33,6 +34,12 @@ public final class Inquiry {
   private Inquiry(Question question, NearestSearch.@Nullable Span span, View first) {
     search = new NearestSearch(question, first.shard, span);
     end = first.end;
+    count = question.count();
+  }
+
+  /** How many matches are asked for. */
+  public int count() {
+    return count;
   }
 
   /**

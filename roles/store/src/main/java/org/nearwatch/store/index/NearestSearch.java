@@ -1,9 +1,5 @@
 package org.nearwatch.store.index;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArraySet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,12 +10,10 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.AttributeCodes;
-import org.nearwatch.core.record.IndexTerms;
 import org.nearwatch.core.record.PostWords;
 import org.nearwatch.core.record.Reach;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
-import org.nearwatch.core.record.Terms;
 import org.nearwatch.core.record.Where;
 import org.nearwatch.storage.PastAnswer;
 import org.nearwatch.storage.Question;
@@ -36,19 +30,6 @@ final class NearestSearch {
   static final int HEAP_RECORD_EFFORT = 128;
   static final int FILE_RECORD_EFFORT = 1024;
 
-  /** Says how many of a run's docs have a term. */
-  interface Frequency {
-    int of(int term) throws IOException;
-  }
-
-  /** Says whether one doc has a term. */
-  interface Presence {
-    boolean has(int term) throws IOException;
-  }
-
-  /** For each word, the terms of which a post that has it has one. */
-  private record Spelling(String text, List<int[]> words) {}
-
   /** What a {@link PastQuestion} adds to a search. */
   record Span(long from, long to, RecentRemoves removes) {}
 
@@ -58,14 +39,7 @@ final class NearestSearch {
   private final byte[] where;
   private final List<AttributeCodes.Condition> conditions;
 
-  /** A match has a spelling of each: the keywords, and then each keyword of {@code all}. */
-  private final List<List<Spelling>> required = new ArrayList<>();
-
-  private final List<Spelling> forbidden;
-
-  /** If a match needs just one of some words, as most do, their terms. */
-  private final int @Nullable [] anyOf;
-
+  private final SoughtWords words;
   private final NavigableSet<StoredMatch> found = new TreeSet<>();
   private final List<PastAnswer.Removed> removed = new ArrayList<>(0);
   private final @Nullable Span span;
@@ -87,43 +61,7 @@ final class NearestSearch {
     where = facts.where();
     conditions = AttributeCodes.conditions(where);
     reach = Collections.min(List.of(question.reach(), Reach.through(facts.cap())));
-    List<Spelling> spellings = spellings(subscribe);
-    int next = facts.keywords();
-    required.add(spellings.subList(0, next));
-    for (int size : facts.all()) {
-      required.add(spellings.subList(next, next + size));
-      next += size;
-    }
-    forbidden = spellings.subList(next, spellings.size());
-    anyOf = required.size() == 1 ? termsOfSingleWords(required.getFirst()) : null;
-  }
-
-  private static int @Nullable [] termsOfSingleWords(List<Spelling> spellings) {
-    IntArraySet terms = new IntArraySet(spellings.size());
-    for (Spelling spelling : spellings) {
-      if (spelling.words().size() != 1) {
-        return null;
-      }
-      for (int term : spelling.words().getFirst()) {
-        terms.add(term);
-      }
-    }
-    return terms.toIntArray();
-  }
-
-  private static List<Spelling> spellings(byte[] subscribe) {
-    List<Spelling> spellings = new ArrayList<>();
-    int to = Records.wordsTo(subscribe, 0);
-    for (int start = Records.wordsFrom(subscribe, 0), end; start < to; start = end + 1) {
-      end = Terms.fieldEnd(subscribe, start, to);
-      List<int[]> words = new ArrayList<>();
-      for (int word = start, wordEnd; word < end; word = wordEnd + 1) {
-        wordEnd = Terms.wordEnd(subscribe, word, end);
-        words.add(IndexTerms.ofWord(subscribe, word, wordEnd));
-      }
-      spellings.add(new Spelling(new String(subscribe, start, end - start, ISO_8859_1), words));
-    }
-    return spellings;
+    words = new SoughtWords(subscribe, facts);
   }
 
   long after() {
@@ -167,74 +105,8 @@ final class NearestSearch {
         : new PastAnswer(matches(), List.of(), PastAnswer.Memory.END);
   }
 
-  /** Terms of which every match in a run has one, and as few other docs as may be. */
-  int[] rarestTerms(Frequency frequency) throws IOException {
-    if (anyOf != null) {
-      return anyOf;
-    }
-    IntArrayList best = new IntArrayList();
-    long fewest = Long.MAX_VALUE;
-    for (List<Spelling> spellings : required) {
-      IntArrayList terms = new IntArrayList();
-      long docs = 0;
-      for (Spelling spelling : spellings) {
-        docs += addRarestWord(spelling, frequency, terms);
-      }
-      best = docs < fewest ? terms : best;
-      fewest = Math.min(fewest, docs);
-    }
-    return best.toIntArray();
-  }
-
-  private static int addRarestWord(Spelling spelling, Frequency frequency, IntArrayList terms)
-      throws IOException {
-    IntArrayList rarest = new IntArrayList();
-    int fewest = Integer.MAX_VALUE;
-    for (int[] word : spelling.words()) {
-      IntArrayList present = new IntArrayList(word.length);
-      int docs = 0;
-      for (int term : word) {
-        int more = frequency.of(term);
-        docs += more;
-        if (more > 0 && !terms.contains(term)) {
-          present.add(term);
-        }
-      }
-      rarest = docs < fewest ? present : rarest;
-      fewest = Math.min(fewest, docs);
-    }
-    terms.addAll(rarest);
-    return rarest.isEmpty() ? 0 : fewest;
-  }
-
-  /** Whether a doc with one of those has all the words that a match needs, in whatever order. */
-  boolean mayMatch(Presence doc) throws IOException {
-    if (anyOf != null) {
-      return true;
-    }
-    for (List<Spelling> spellings : required) {
-      boolean any = false;
-      for (Spelling spelling : spellings) {
-        any = any || hasWords(spelling, doc);
-      }
-      if (!any) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private static boolean hasWords(Spelling spelling, Presence doc) throws IOException {
-    for (int[] word : spelling.words()) {
-      boolean any = false;
-      for (int term : word) {
-        any = any || doc.has(term);
-      }
-      if (!any) {
-        return false;
-      }
-    }
-    return true;
+  WordSieve sieve(WordSieve.Frequency ofRun) throws IOException {
+    return new WordSieve(words, ofRun);
   }
 
   double leastRank(BoxTree boxes, int node) {
@@ -304,21 +176,6 @@ final class NearestSearch {
       return false;
     }
     effortLeft -= Records.wordsTo(post, 0) - Records.wordsFrom(post, 0);
-    PostWords words = new PostWords(post);
-    for (List<Spelling> spellings : required) {
-      if (!mentionsAny(words, spellings)) {
-        return false;
-      }
-    }
-    return !mentionsAny(words, forbidden);
-  }
-
-  private static boolean mentionsAny(PostWords words, List<Spelling> spellings) {
-    for (Spelling spelling : spellings) {
-      if (words.mentions(spelling.text())) {
-        return true;
-      }
-    }
-    return false;
+    return words.areIn(new PostWords(post));
   }
 }

@@ -162,7 +162,7 @@ final class Tail extends Run {
 
   /** For any thread. */
   synchronized Probe search(NearestSearch search) throws IOException {
-    int[] terms = search.rarestTerms(own.postings::size);
+    int[] terms = search.sieve(own.postings::size).rarestTerms();
     Chains.Cursor[] cursors = new Chains.Cursor[terms.length];
     Arrays.setAll(cursors, term -> own.postings.of(terms[term]));
     return new Scan(

@@ -1,6 +1,7 @@
 package org.nearwatch.store.index;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -98,6 +99,7 @@ final class Walk implements Run.Probe {
     private final List<Postings> tracks = new ArrayList<>(4);
 
     private CodeColumns.@Nullable Sieve sieve;
+    private @Nullable WordSieve words;
 
     /** A box with room for more docs is taken to have too many postings for a scan. */
     private long guessedSpan;
@@ -117,7 +119,8 @@ final class Walk implements Run.Probe {
         return;
       }
       long count = 0;
-      for (int term : search.rarestTerms(each -> postings(each).size())) {
+      words = search.sieve(each -> postings(each).size());
+      for (int term : words.rarestTerms()) {
         Postings postings = postings(term);
         if (postings.size() > 0) {
           tracks.add(postings);
@@ -134,7 +137,8 @@ final class Walk implements Run.Probe {
     private Postings postings(int term) throws IOException {
       Postings postings = known.get(term);
       if (postings == null) {
-        postings = segment.words.of(term, in);
+        // With a cursor of its own, it mostly finds the next doc in the block that it has.
+        postings = segment.words.of(term, segment.cursor());
         known.put(term, postings);
       }
       return postings;
@@ -180,14 +184,14 @@ final class Walk implements Run.Probe {
           return false;
         }
       }
+      IntArraySet docs = new IntArraySet();
       for (int i = 0; i < tracks.size(); i++) {
-        int[] docs = new int[ends[2 * i + 1] - ends[2 * i]];
-        for (int j = 0; j < docs.length; j++) {
-          docs[j] = tracks.get(i).doc(ends[2 * i] + j);
+        for (int posting = ends[2 * i]; posting < ends[2 * i + 1]; posting++) {
+          docs.add(tracks.get(i).doc(posting));
         }
-        for (int doc : docs) {
-          consider(doc);
-        }
+      }
+      for (int doc : docs.toIntArray()) {
+        consider(doc);
       }
       return true;
     }
@@ -208,12 +212,12 @@ final class Walk implements Run.Probe {
     }
 
     void place(int doc) throws IOException {
-      NearestSearch.Presence has =
+      WordSieve.Presence has =
           term -> {
             var _ = search.mayLookAtAnother();
             return postings(term).has(doc);
           };
-      if (search.mayMatch(has)) {
+      if (Objects.requireNonNull(words).mayMatch(has)) {
         read(doc, leads.size() < MOST_LEADS);
       }
     }

@@ -1,0 +1,81 @@
+package org.nearwatch.store.index;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.nearwatch.core.record.IndexTerms;
+import org.nearwatch.core.record.PostWords;
+import org.nearwatch.core.record.SameLetters;
+import org.nearwatch.core.record.SubscribeFacts;
+import org.nearwatch.core.record.Terms;
+
+/**
+ * What a question asks of a post's words. A keyword can have many spellings, which share their
+ * letters and most of their words, so each of those is looked for only once.
+ */
+final class SoughtWords {
+  /** For each word, the terms of which a post that has it has one. */
+  final List<int[]> terms = new ArrayList<>();
+
+  /**
+   * A match has a spelling of each <em>demand</em>: the keywords, and then each keyword of {@code
+   * all}. A spelling is given by its words' places in {@link #terms}.
+   */
+  final List<List<int[]>> demands = new ArrayList<>();
+
+  private final List<List<SameLetters>> required = new ArrayList<>();
+  private final List<SameLetters> forbidden;
+  private final Map<String, Integer> places = new HashMap<>();
+
+  SoughtWords(byte[] subscribe, SubscribeFacts facts) {
+    List<String> spellings = SameLetters.spellingsIn(subscribe);
+    int next = facts.keywords();
+    demand(spellings.subList(0, next));
+    for (int size : facts.all()) {
+      demand(spellings.subList(next, next + size));
+      next += size;
+    }
+    forbidden = SameLetters.among(spellings.subList(next, spellings.size()));
+  }
+
+  private void demand(List<String> spellings) {
+    required.add(SameLetters.among(spellings));
+    demands.add(spellings.stream().map(this::wordsOf).toList());
+  }
+
+  private int[] wordsOf(String spelling) {
+    byte[] bytes = spelling.getBytes(ISO_8859_1);
+    IntArraySet words = new IntArraySet();
+    for (int start = 0, end; start < bytes.length; start = end + 1) {
+      end = Terms.wordEnd(bytes, start, bytes.length);
+      int place = places.computeIfAbsent(spelling.substring(start, end), _ -> terms.size());
+      if (place == terms.size()) {
+        terms.add(IndexTerms.ofWord(bytes, start, end));
+      }
+      words.add(place);
+    }
+    return words.toIntArray();
+  }
+
+  boolean areIn(PostWords post) {
+    for (List<SameLetters> keywords : required) {
+      if (!mentionsAny(post, keywords)) {
+        return false;
+      }
+    }
+    return !mentionsAny(post, forbidden);
+  }
+
+  private static boolean mentionsAny(PostWords post, List<SameLetters> keywords) {
+    for (SameLetters keyword : keywords) {
+      if (post.mentionsAny(keyword)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
