@@ -151,14 +151,15 @@ final class Editor {
       byte[] renewal = renews ? Renewal.of(kept.position(), draft.id(), expiry) : null;
       return new Edit(readAt, draft.name(), leads, kept.position(), List.of(), null, renewal);
     }
+    return replace(draft, live, readAt, leads);
+  }
+
+  /** Ends the live posts, even an equal one. */
+  private static Edit replace(Write.Draft draft, List<Stored> live, long readAt, boolean leads) {
+    byte[] post = draft.post();
     var reason = post == null ? Removal.Reason.WITHDRAWN : Removal.Reason.REPLACED;
     post = (post == null || live.isEmpty()) ? post : PostFacts.replacing(post);
     return new Edit(readAt, draft.name(), leads, 0, removes(live, reason), post);
-  }
-
-  private static Edit repost(Write.Draft draft, List<Stored> live, long readAt, boolean leads) {
-    return new Edit(
-        readAt, draft.name(), leads, 0, removes(live, Removal.Reason.REPLACED), draft.post());
   }
 
   private static List<byte[]> removes(List<Stored> live, Removal.Reason reason) {
@@ -294,7 +295,7 @@ final class Editor {
         stopAt(
             index, "the id has " + live.size() + " long posts, of which the older are about to go");
       } else if (isPost(index)) {
-        hold(index, repost(draft(index), live, readAt, index < run.size() - 1), first);
+        hold(index, replace(draft(index), live, readAt, index < run.size() - 1), first);
       } else {
         Edit edit = edit(draft(index), live, readAt, index < run.size() - 1);
         lifeEnds.put(outcomes.size() + index, LifeEnd.of(draft(index), edit, live));

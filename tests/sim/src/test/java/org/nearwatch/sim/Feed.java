@@ -287,8 +287,14 @@ final class Feed {
   }
 
   private boolean isBetweenVersions(long position) {
+    byte[] last = record(position);
     byte[] next = record(position + 1);
-    return next.length > 0 && Records.kind(next, 0) == Records.POST && PostFacts.replaces(next, 0);
+    return last.length > 0
+        && Records.kind(last, 0) == Records.REMOVE
+        && Removal.reason(last, 0) == Removal.Reason.REPLACED
+        && next.length > 0
+        && Records.kind(next, 0) == Records.POST
+        && PostFacts.replaces(next, 0);
   }
 
   /** Holds a list of posts to the brute force. */

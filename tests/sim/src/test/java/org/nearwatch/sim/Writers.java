@@ -14,6 +14,7 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Setting;
+import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.feed.Outcome;
@@ -261,7 +262,7 @@ final class Writers {
   private void acknowledged(Sent sent, Outcome outcome) {
     long position = outcome.position();
     ACKNOWLEDGED_WRITES_SURVIVE.require(
-        isStoredAs(sent.write.record(), feed.record(position)),
+        standsAt(sent.write.record(), position),
         () -> "the feed has something else for " + outcome);
     WRITES_KEEP_THEIR_ORDER.require(
         position > sent.shownBefore, () -> outcome + " was sent after " + sent.shownBefore);
@@ -286,7 +287,7 @@ final class Writers {
     }
     Sent sent = bySerial.get(traffic.serialOf(record));
     WRITES_ARE_STORED_ONCE.require(
-        isStoredAs(sent.write.record(), record), () -> "nobody sent what stands at " + position);
+        standsAt(sent.write.record(), position), () -> "nobody sent what stands at " + position);
     long earlier = Math.max(sent.storedAt, sent.rival == null ? 0 : sent.rival.storedAt);
     WRITES_ARE_STORED_ONCE.require(
         earlier == 0 || position - earlier > window,
@@ -308,6 +309,15 @@ final class Writers {
         () ->
             "every try was refused of what stands at %d; its rival stands at %d"
                 .formatted(sent.storedAt, sent.rival == null ? 0 : sent.rival.storedAt));
+  }
+
+  /** A post may be marked as a replacement only if its id was live. */
+  private boolean standsAt(byte[] sent, long position) {
+    byte[] stored = feed.record(position);
+    return isStoredAs(sent, stored)
+        || (Records.kind(sent, 0) == Records.POST
+            && Arrays.equals(PostFacts.replacing(sent), stored)
+            && !feed.liveAt(new Listing(position, stored).id(), position - 1).isEmpty());
   }
 
   /** Whether the record is the one that was sent, apart from what the log stamps into it. */
