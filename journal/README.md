@@ -509,7 +509,7 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-light-caller-refused](bug-light-caller-refused.md): Beside a flood, the light caller was refused.
 - [bug-limits-off-at-the-edge](bug-limits-off-at-the-edge.md): Three limits were not what the manual says.
 - [bug-repeated-ids-run-out-of-time](bug-repeated-ids-run-out-of-time.md): A batch that repeats ids hundreds of times gets 503 for its last lines (open).
-- [bug-repost-alerts-as-new](bug-repost-alerts-as-new.md): A `POST` that replaces a post has the cause `new` (open).
+- [bug-repost-alerts-as-new](bug-repost-alerts-as-new.md): A `POST` that replaces a post had the cause `new`.
 - [bug-source-read-skips-claim](bug-source-read-skips-claim.md): A read of a source gave a position past a claim that its epoch lacked.
 - [bug-restart-refuses-writes](bug-restart-refuses-writes.md): A restart's lag, or a slow link's, was blamed on a modest writer.
 - [bug-stall-lets-flood-in](bug-stall-lets-flood-in.md): After a stall, a flood went in whole.
@@ -648,7 +648,7 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-fast-clock-keeps-posts](bug-fast-clock-keeps-posts.md): A fast clock gives a post too long a lifetime (open).
 - [bug-fast-majority-expires-posts](bug-fast-majority-expires-posts.md): Fast clocks on most of the hosts that were up expired posts early.
 - [bug-restarts-stop-log-erasure](bug-restarts-stop-log-erasure.md): A log node that restarted daily never erased its old feed.
-- [bug-expired-posts-after-outage](bug-expired-posts-after-outage.md): After an outage of the store, streams get posts that have expired (open).
+- [bug-expired-posts-after-outage](bug-expired-posts-after-outage.md): After an outage of the store, streams got posts that had expired (open for lifetimes).
 - [bug-checker-owes-an-expired-post](bug-checker-owes-an-expired-post.md): The fault tests' checker demanded a result for a post that came expired.
 
 ### Access

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.nearwatch.changes.matcher.ChangeServer;
+import org.nearwatch.core.cluster.CheckedClock;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Setting;
@@ -145,6 +146,7 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     delivery =
         new DeliveryServer(
             env, borrower, new StorePast(loop, store, refills::areLate), room.heap().requests());
+    delivery.overdue().goBy(new CheckedClock(env, cluster)::hasPassed);
     room.countRequests(delivery::requests);
     changes =
         new ChangeServer(

@@ -25,6 +25,7 @@ import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Shard;
 import org.nearwatch.core.plan.ShardCopies;
+import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.feed.Edit;
 import org.nearwatch.feed.FeedWriter;
@@ -46,9 +47,6 @@ final class Sweeper {
 
   /** For each live holder that is before this one. */
   private static final long DEFER_MILLIS = 600;
-
-  /** A removal that has been due for longer breaks the promise. */
-  private static final long LATE_MILLIS = 2000;
 
   /**
    * For the sweeps of all shards, so that a heap leaves room in each tick; or of one that is late.
@@ -78,7 +76,7 @@ final class Sweeper {
 
     boolean isLate() {
       long since = backlogSinceMillis == null ? headSinceMillis : backlogSinceMillis;
-      return head > 0 && loop.nowMillis() - since > LATE_MILLIS;
+      return head > 0 && loop.nowMillis() - since > PostFacts.OVERDUE_MILLIS;
     }
   }
 
@@ -150,7 +148,7 @@ final class Sweeper {
 
   /** What has expired by this time of day should be gone. */
   long overdueMillis() {
-    return passedMillis() - LATE_MILLIS;
+    return hostsTime.presumedMillis() - PostFacts.OVERDUE_MILLIS;
   }
 
   /** How many live holders come before this one. Each shard counts from another. */

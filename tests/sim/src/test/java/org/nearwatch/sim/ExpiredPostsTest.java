@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.nearwatch.changes.protocol.Part;
+import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.record.Fill;
 import org.nearwatch.core.record.PostFacts;
@@ -14,6 +18,7 @@ import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.delivery.ReadOutcome;
 import org.nearwatch.delivery.SharedPost;
+import org.nearwatch.delivery.Watching;
 import org.nearwatch.feed.Write;
 import org.nearwatch.testkit.KnownBug;
 
@@ -23,6 +28,7 @@ class ExpiredPostsTest {
 
   private final Bazaar bazaar = new Bazaar();
   private final Cluster cluster = bazaar.cluster;
+  private final Trace trace = new Trace(bazaar.world);
 
   @Test
   void aSearchThatWaitedOutAnOutageOfTheStoreGetsOnlyLivePosts() {
@@ -42,6 +48,91 @@ class ExpiredPostsTest {
 
     assertThat(bazaar.result(search)).containsExactly(live);
     assertThat(filled()).containsOnly(live);
+  }
+
+  /** A store node answers before it has heard the other hosts' clocks, and so before it sweeps. */
+  @Test
+  void soItDoesFromAStoreNodeThatHasJustStarted() {
+    bazaar.write(expiring(1, bazaar.world.wallMillis() + 2000));
+    long live = bazaar.write(Bazaar.lamp(1000));
+    cluster.all(Role.STORE).forEach(node -> cluster.machine(node).kill());
+    bazaar.world.runFor(10_000);
+    Subscription search = bazaar.subscribe(/* existing= */ true);
+    bazaar.heal();
+
+    assertThat(bazaar.result(search)).containsExactly(live);
+    assertThat(filled()).containsOnly(live);
+  }
+
+  @Test
+  void noStreamGainsASpareThatExpiredInAnOutageOfTheStore() {
+    assertNoExpiredSpareIsSent(ExpiredPostsTest::expiring);
+  }
+
+  @Test
+  @KnownBug(
+      value = "a matcher cannot tell whether the cluster's lifetime of a post was renewed",
+      failsWith = "[matches that the watch and the changes were sent]")
+  void norOneWhoseLifetimeEndedThere() {
+    assertNoExpiredSpareIsSent(
+        (lonE7, at) -> new Write(PostFacts.expiring(expiring(lonE7, at).record(), at), null));
+  }
+
+  /** The match is in the first sweep of the backlog, and the spare in the last. */
+  private void assertNoExpiredSpareIsSent(BiFunction<Integer, Long, Write> post) {
+    Notifier notifier = follow();
+    Subscription search = bazaar.subscribe(/* existing= */ false);
+    long expiry = bazaar.world.wallMillis() + 20_000;
+    bazaar.write(post.apply(1, expiry - 1));
+    for (int first = 3; first < STOCK; first += 1000) {
+      bazaar.write(Bazaar.each(first, first + 999, i -> post.apply(i, expiry)));
+    }
+    bazaar.write(post.apply(2, expiry + 1));
+    bazaar.write(Bazaar.lamp(1000));
+    CheckedStream watch = watch(search);
+    cluster.all(Role.STORE).forEach(node -> cluster.machine(node).kill());
+    bazaar.world.runFor(30_000);
+    bazaar.delay(Role.STORE, Role.LOG, 700);
+    cluster.all().forEach(cluster::start);
+    bazaar.await("the sweep", () -> bazaar.feed.liveAt("old-2", bazaar.feed.end()).isEmpty());
+    long end = bazaar.feed.end();
+    bazaar.await("progress", () -> Math.min(watch.progress(), notifier.progress()) >= end);
+
+    // The first match in its time, and the lamp.
+    assertThat(List.of(watch.matchesSent(), notifier.matchesTold()))
+        .as("matches that the watch and the changes were sent")
+        .containsExactly(2, 2);
+  }
+
+  @Test
+  void aMatchersFastClockDelaysNoLiveSpareForLong() {
+    Subscription search = bazaar.subscribe(/* existing= */ false);
+    bazaar.write(Bazaar.lamp(0));
+    bazaar.write(expiring(1, bazaar.world.wallMillis() + 600_000));
+    List<NodeSpec> holders = bazaar.holders(search);
+    bazaar.cut(holders.subList(1, holders.size()), Role.GATEWAY);
+    cluster.machine(holders.getFirst()).jumpWallClock(3_600_000);
+    CheckedStream watch = watch(search);
+    long end = bazaar.write(Bazaar.withdrawal(0));
+    bazaar.world.runFor(Recovery.FRESH_MILLIS);
+
+    assertThat(watch.progress()).isGreaterThanOrEqualTo(end);
+  }
+
+  private Notifier follow() {
+    var notifier =
+        new Notifier(cluster, bazaar.feed, trace, new Dice(new SplittableRandom(1)), Part.WHOLE);
+    notifier.setFickle(false);
+    bazaar.world.runFor(1000);
+    return notifier;
+  }
+
+  private CheckedStream watch(Subscription search) {
+    var sink = new CheckedStream(bazaar.feed, trace, List.of(search), /* delta= */ true, 0);
+    var request = new Watching(List.of(search.key), bazaar.feed.end(), 0, /* delta= */ true, 50);
+    cluster.watch(bazaar.gateway, request, sink, _ -> {});
+    bazaar.await("progress", () -> sink.progress() > 0);
+    return sink;
   }
 
   @Test
@@ -78,9 +169,6 @@ class ExpiredPostsTest {
   }
 
   @Test
-  @KnownBug(
-      value = "a POST is stored as it came, so the changes give it the cause new",
-      failsWith = "[the mark of a replacement]")
   void aPostThatReusesALiveIdCountsAsAnEdit() {
     bazaar.write(expiring(1, PostFacts.NEVER));
 

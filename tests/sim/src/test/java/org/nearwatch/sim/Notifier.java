@@ -76,6 +76,11 @@ final class Notifier {
     return stored;
   }
 
+  /** How many different matches it has been sent. */
+  int matchesTold() {
+    return told.size();
+  }
+
   private void look() {
     if (!fickle || dice.oneIn(10)) {
       connection.setStalled(fickle && dice.oneIn(5));

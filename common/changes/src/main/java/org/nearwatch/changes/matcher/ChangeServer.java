@@ -24,6 +24,7 @@ import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.delivery.Bodies;
 import org.nearwatch.delivery.Hindsight;
 import org.nearwatch.delivery.server.DeliveryServer;
+import org.nearwatch.delivery.server.OverdueMatches;
 import org.nearwatch.engine.DatedResult;
 
 /** Answers gateways' questions about changes, a page at a time. Confined to the matcher's loop. */
@@ -81,6 +82,7 @@ public final class ChangeServer {
   private final Bodies bodies;
   private final Archive archive;
   private final Hindsight hindsight;
+  private final OverdueMatches overdue;
 
   private final Histories histories;
   private final RecordCache cache;
@@ -133,6 +135,7 @@ public final class ChangeServer {
     this.bodies = bodies;
     this.archive = archive;
     hindsight = delivery.hindsight();
+    overdue = delivery.overdue();
 
     histories = new Histories(loop, historyBytes, spareBytes);
     delivery.observe(histories);
@@ -335,7 +338,7 @@ public final class ChangeServer {
 
   /** A post that has left its result since may no longer be stored. */
   private void send(Link link, Asked asked, PageDraft draft, Reply kind) {
-    if (!draft.write(out.clear().u8(kind.ordinal()).varint(asked.id()))) {
+    if (!draft.write(out.clear().u8(kind.ordinal()).varint(asked.id()), overdue)) {
       refuse(link, asked);
       return;
     }

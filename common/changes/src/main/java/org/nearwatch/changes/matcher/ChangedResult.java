@@ -11,8 +11,7 @@ import org.nearwatch.engine.Trail;
  *
  * @param added a bit for each rank whose match the reader lacks
  * @param movedUp a bit for each of those that did not enter when it was posted
- * @param shards by rank, each {@link RankedMatch#shard}; null if no post of it can have come by a
- *     fill
+ * @param matches by rank; null if its posts never leave
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 record ChangedResult(
@@ -21,7 +20,7 @@ record ChangedResult(
     long[] order,
     int added,
     int movedUp,
-    int @Nullable [] shards) {
+    @Nullable List<RankedMatch> matches) {
 
   /** Of a result whose posts never leave, for a reader that has it as of a position. */
   static ChangedResult ofPosts(SubscriptionKey key, byte[] owner, long[] order, long after) {
@@ -46,11 +45,9 @@ record ChangedResult(
       List<RankedMatch> matches,
       long after) {
     long[] order = new long[matches.size()];
-    int[] shards = new int[order.length];
     int added = 0;
     for (int rank = 0; rank < order.length; rank++) {
       order[rank] = matches.get(rank).post();
-      shards[rank] = matches.get(rank).shard();
       added |= matches.get(rank).entered() > after ? 1 << rank : 0;
     }
     boolean mayBeFirst = takesExisting && Integer.bitCount(added) == order.length;
@@ -62,7 +59,7 @@ record ChangedResult(
           match.waited() ? match.post() > hiddenAfter : match.entered() == match.post();
       movedUp |= asPosted ? 0 : 1 << rank;
     }
-    return new ChangedResult(key, owner, order, added, movedUp & added, shards);
+    return new ChangedResult(key, owner, order, added, movedUp & added, matches);
   }
 
   long hash() {
@@ -78,6 +75,10 @@ record ChangedResult(
   }
 
   int shard(int rank) {
-    return shards == null ? RankedMatch.NO_SHARD : shards[rank];
+    return matches == null ? RankedMatch.NO_SHARD : matches.get(rank).shard();
+  }
+
+  long entered(int rank) {
+    return matches == null ? order[rank] : matches.get(rank).entered();
   }
 }

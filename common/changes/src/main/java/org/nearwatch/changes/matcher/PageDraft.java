@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.changes.protocol.Page;
 import org.nearwatch.changes.protocol.PageQuestion;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.delivery.server.OverdueMatches;
 import org.nearwatch.engine.RankedMatch;
 
 /** The results of a page, while their new matches' records are gathered. */
@@ -105,8 +106,10 @@ final class PageDraft {
     }
   }
 
-  /** Appends as many results as fit in a page. False if a record is not to be had. */
-  boolean write(WireWriter out) {
+  /**
+   * Appends as many results as fit in a page. False if a record is not to be had, or is overdue.
+   */
+  boolean write(WireWriter out, OverdueMatches overdue) {
     Page.Writer page = new Page.Writer(out, question, found.waits());
     int[] numbers = new int[records.size()];
     long lastHash = -1;
@@ -123,8 +126,14 @@ final class PageDraft {
       for (int rank = 0; rank < change.order().length; rank++) {
         long post = change.order()[rank];
         page.match(post, change.isAdded(rank), change.hasMovedUp(rank));
-        if (change.isAdded(rank) && !writeRecord(page, indexes.get(post), numbers)) {
-          return false;
+        if (change.isAdded(rank)) {
+          int index = indexes.get(post);
+          byte[] record = records.get(index);
+          if (record == null
+              || overdue.includes(post, change.entered(rank), OverdueMatches.expiryOf(record))) {
+            return false;
+          }
+          writeRecord(page, record, index, numbers);
         }
       }
     }
@@ -132,11 +141,7 @@ final class PageDraft {
     return true;
   }
 
-  private boolean writeRecord(Page.Writer page, int index, int[] numbers) {
-    byte[] record = records.get(index);
-    if (record == null) {
-      return false;
-    }
+  private void writeRecord(Page.Writer page, byte[] record, int index, int[] numbers) {
     matches++;
     eventBytes += Page.OVERHEAD_BYTES + record.length;
     if (numbers[index] == 0) {
@@ -144,7 +149,6 @@ final class PageDraft {
     } else {
       page.repeat(numbers[index]);
     }
-    return true;
   }
 
   /** How many results it has written. */

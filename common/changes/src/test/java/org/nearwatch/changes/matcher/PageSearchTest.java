@@ -20,19 +20,24 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.nearwatch.changes.protocol.Page;
 import org.nearwatch.changes.protocol.PageQuestion;
 import org.nearwatch.changes.protocol.Part;
+import org.nearwatch.core.io.Address;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.delivery.server.OverdueMatches;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.engine.Trail;
 import org.nearwatch.testkit.Market;
+import org.nearwatch.testkit.SimWorld;
 import org.nearwatch.testkit.Trade;
 
 /** A group that takes many pages, which those of the simulation never do. */
 class PageSearchTest {
+  private static final OverdueMatches NONE_OVERDUE =
+      new OverdueMatches(new SimWorld(1).node(new Address("matcher", 1)).boot().loop());
   private final SplittableRandom random = new SplittableRandom(1);
   private final Engine engine = new Engine();
   private final CopyHistory history = new CopyHistory(0);
@@ -240,7 +245,8 @@ class PageSearchTest {
           PageSearch.run(
               engine, history, question, 1 + random.nextInt(1000), PageSearch.Recalling.NONE);
       var out = new WireWriter();
-      assertThat(new PageDraft(question, some, records::get, 1, 1).write(out)).isTrue();
+      assertThat(new PageDraft(question, some, records::get, 1, 1).write(out, NONE_OVERDUE))
+          .isTrue();
       Page page = Page.read(question, false, new WireReader(out.toBytes()));
       page.forEach(
           change -> {

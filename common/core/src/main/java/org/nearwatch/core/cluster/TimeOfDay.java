@@ -71,6 +71,11 @@ public final class TimeOfDay implements InstantSource {
     return known == null ? Clocks.LONG_AGO : loop.nowMillis() + known.earliestMillis();
   }
 
+  /** The time for what only delays if it is early. Until it is known, the own clock decides. */
+  public long presumedMillis() {
+    return isKnown() ? Math.min(loop.wallMillis(), earliestMillis()) : loop.wallMillis();
+  }
+
   /** It is no later than this. */
   public long latestMillis() {
     Clocks.Time known = bounds;

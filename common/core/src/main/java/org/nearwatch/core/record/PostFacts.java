@@ -21,6 +21,10 @@ import org.nearwatch.core.wire.WireWriter;
 public record PostFacts(
     boolean replaces, long expiresAtMillis, String expiresAt, List<Attribute> attributes) {
   public static final long NEVER = Long.MAX_VALUE;
+
+  /** A post that is still live so long after its expiry breaks the promise. */
+  public static final long OVERDUE_MILLIS = 2000;
+
   public static final PostFacts NONE = new PostFacts(false, NEVER, "", List.of());
 
   private static final int REPLACES = 1;

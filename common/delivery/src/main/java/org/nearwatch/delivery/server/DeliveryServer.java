@@ -44,6 +44,7 @@ public final class DeliveryServer {
   private final Loop loop;
   private final Bodies bodies;
   private final Hindsight hindsight;
+  private final OverdueMatches overdue;
   private final Int2ObjectMap<ServedCopy> byGroup = new Int2ObjectLinkedOpenHashMap<>();
   private final Int2ObjectMap<ServedCopy> bySerial = new Int2ObjectOpenHashMap<>();
   private final List<GatewayTrunk> gateways = new ArrayList<>();
@@ -74,6 +75,7 @@ public final class DeliveryServer {
     this.hindsight = hindsight;
     this.loop = env.loop();
     this.bodies = bodies;
+    overdue = new OverdueMatches(loop);
     places = new Places(maxRequests);
     unpaid = new Credit.Total(UNPAID_BYTES_A_REQUEST * maxRequests);
     answers = new Slicer(loop, this::answerSome, this::flush);
@@ -85,6 +87,10 @@ public final class DeliveryServer {
     return hindsight;
   }
 
+  public OverdueMatches overdue() {
+    return overdue;
+  }
+
   /** To be called before any copy is added. */
   public void observe(CopyObserver observer) {
     observers.add(observer);
@@ -92,6 +98,7 @@ public final class DeliveryServer {
 
   /** Offers a copy that has applied the feed through {@code position}, in place of any earlier. */
   public void add(int group, Engine engine, long position) {
+    overdue.reached(position);
     remove(group);
     ServedCopy copy =
         new ServedCopy(++serials, group, engine, position, new Recalls(loop, hindsight));
@@ -106,6 +113,7 @@ public final class DeliveryServer {
    * in the same task, once the step's bodies can be read. A group not on offer is ignored.
    */
   public void advanced(int group, long tick, long position) {
+    overdue.reached(position);
     ServedCopy copy = byGroup.get(group);
     if (copy == null) {
       return;

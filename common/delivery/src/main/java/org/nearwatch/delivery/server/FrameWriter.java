@@ -31,7 +31,10 @@ final class FrameWriter {
     RECALLED,
     /** The result waits for the store. Whoever needs to know that has been sent a HOLD. */
     SHORT,
-    /** Nothing was written, for want of the bodies in {@link #missing}. */
+    /**
+     * Nothing was written, for want of the bodies in {@link #missing}, or as it {@link
+     * #metOverdue}.
+     */
     COLD
   }
 
@@ -49,10 +52,15 @@ final class FrameWriter {
   private final Loop loop;
   private final Consumer<WireWriter> channel;
   private final Bodies bodies;
+  private final OverdueMatches overdue;
   private final Credit credit;
   private final ServerTally tally;
   private final WireWriter behind = new WireWriter();
   private final Long2IntOpenHashMap bodyNumbers = new Long2IntOpenHashMap();
+
+  /** The expiry of each body in the frame, by its number less one. */
+  private final LongArrayList expiries = new LongArrayList();
+
   private final long[] order = new long[Records.MAX_K];
   private final long[] stamps = new long[Records.MAX_K];
   private final int[] shards = new int[Records.MAX_K];
@@ -64,6 +72,7 @@ final class FrameWriter {
   private long cutPosition = -1;
   private long cutBefore;
   private int bodyBytes;
+  private boolean metOverdue;
 
   // With the arrays above, the result that was last loaded.
   private int count;
@@ -71,10 +80,16 @@ final class FrameWriter {
   private long lostAt;
 
   FrameWriter(
-      Loop loop, Consumer<WireWriter> channel, Bodies bodies, Credit credit, ServerTally tally) {
+      Loop loop,
+      Consumer<WireWriter> channel,
+      Bodies bodies,
+      OverdueMatches overdue,
+      Credit credit,
+      ServerTally tally) {
     this.loop = loop;
     this.channel = channel;
     this.bodies = bodies;
+    this.overdue = overdue;
     this.credit = credit;
     this.tally = tally;
   }
@@ -91,6 +106,11 @@ final class FrameWriter {
   /** The {@link RankedMatch#shard} of each. */
   int[] missingShards() {
     return missingShards.toIntArray();
+  }
+
+  /** Whether the last answer would have brought one of the {@link OverdueMatches}. */
+  boolean metOverdue() {
+    return metOverdue;
   }
 
   /** Those of some records that the last answer's result, or its subscription, still needs. */
@@ -198,6 +218,7 @@ final class FrameWriter {
     }
     missing.clear();
     missingShards.clear();
+    metOverdue = false;
     byte[] subscribe =
         request.isRead ? find(request, request.subscription, RankedMatch.NO_SHARD, fetched) : null;
     long bodiesAfter = request.bodiesAfter(lostAt);
@@ -208,9 +229,10 @@ final class FrameWriter {
         numbers[rank] = bodyNumbers.get(order[rank]);
         int shard = isDated ? shards[rank] : RankedMatch.NO_SHARD;
         records[rank] = numbers[rank] > 0 ? null : find(request, order[rank], shard, fetched);
+        metOverdue |= isDated && !request.isRead && isOverdue(rank);
       }
     }
-    if (!missing.isEmpty()) {
+    if (metOverdue || !missing.isEmpty()) {
       return false;
     }
     int start = out.size();
@@ -238,6 +260,14 @@ final class FrameWriter {
     request.sent(changedAt);
     tally.results++;
     return true;
+  }
+
+  private boolean isOverdue(int rank) {
+    byte[] record = records[rank];
+    return numbers[rank] > 0
+        ? overdue.includes(order[rank], stamps[rank], expiries.getLong(numbers[rank] - 1))
+        : record != null
+            && overdue.includes(order[rank], stamps[rank], OverdueMatches.expiryOf(record));
   }
 
   private void gone(Request request, long before) {
@@ -305,6 +335,7 @@ final class FrameWriter {
     out = out.array().length > KEPT_BYTES ? new WireWriter(FIRST_BYTES) : out.clear();
     Arrays.fill(records, null);
     bodyNumbers.clear();
+    expiries.clear();
     bodyBytes = 0;
     cutPosition = -1;
   }
@@ -330,6 +361,7 @@ final class FrameWriter {
       } else {
         out.varint(0).varint(cutPosition - order[rank]).bytes(record);
         bodyNumbers.put(order[rank], bodyNumbers.size() + 1);
+        expiries.add(OverdueMatches.expiryOf(record));
         bodyBytes += record.length;
         tally.bodies++;
       }

@@ -30,7 +30,7 @@ import org.nearwatch.delivery.server.Request.State;
  * apart, and holds up no other. So does one whose result is short.
  */
 final class GatewayLink {
-  /** A request whose body is not to be had tries again this often, and holds no fetch meanwhile. */
+  /** A request whose body is not to be had, or not to be sent, tries again this often. */
   private static final long RETRY_MILLIS = 250;
 
   private static final Long2ObjectFunction<byte[]> NOTHING_FETCHED = Long2ObjectMaps.emptyMap();
@@ -74,7 +74,7 @@ final class GatewayLink {
     this.bodies = bodies;
     this.tally = tally;
     credit = new Credit(server.unpaid);
-    frame = new FrameWriter(loop, channel, bodies, credit, tally);
+    frame = new FrameWriter(loop, channel, bodies, server.overdue(), credit, tally);
     frame.leapt(server.leaptTo());
   }
 
@@ -265,8 +265,9 @@ final class GatewayLink {
       Request request, Long2ObjectFunction<byte[]> fetched, LongPredicate unavailable) {
     if (settle(request, frame.answer(request, request.copy.position, fetched))) {
       unreported = true;
-    } else if (Arrays.stream(frame.missing()).anyMatch(unavailable)) {
-      // A recalled post may have been erased since.
+    } else if (frame.metOverdue() || Arrays.stream(frame.missing()).anyMatch(unavailable)) {
+      request.state = State.FETCHING;
+      // A recalled post may have been erased since, and no sweep takes one out of the past.
       request.copy.recalls.forget(request);
       loop.schedule(
           RETRY_MILLIS,

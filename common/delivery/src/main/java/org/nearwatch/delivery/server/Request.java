@@ -11,7 +11,7 @@ import org.nearwatch.delivery.WarmedMap;
  * <pre>
  * EARLY    → OWED       the copy reaches the floor
  * OWED     → CLEAN      it is answered; a read, or a subscription that is gone, is then DONE
- * OWED     → FETCHING   a body is not in memory
+ * OWED     → FETCHING   a body is not in memory, or is of one of the {@link OverdueMatches}
  * FETCHING → CLEAN      the bodies have come, and it is answered
  * CLEAN    → DIRTY      its result changes
  * DIRTY    → CLEAN      its present result is sent, at a cut

@@ -1,0 +1,52 @@
+package org.nearwatch.core.cluster;
+
+import org.nearwatch.core.io.Env;
+
+/**
+ * The clock of a node that follows no roster. It fetches one only when the time of day is about to
+ * matter, so that a fast clock misleads it for a second at most. Confined to the loop.
+ */
+public final class CheckedClock {
+  /** For a {@link RosterClient} to ask twice. */
+  private static final long ANSWER_MILLIS = 1200;
+
+  /** A roster is large, and many nodes may want one at once. */
+  private static final long CHECK_MILLIS = 30_000;
+
+  private final Env env;
+  private final ClusterSpec cluster;
+  private final TimeOfDay hosts;
+  private long checkAtMillis = Long.MIN_VALUE;
+
+  public CheckedClock(Env env, ClusterSpec cluster) {
+    this.env = env;
+    this.cluster = cluster;
+    hosts = new TimeOfDay(env.loop());
+  }
+
+  /**
+   * Whether this node's clock has passed a time of day, and no other hosts are known to deny it.
+   */
+  public boolean hasPassed(long millis) {
+    if (env.loop().wallMillis() < millis) {
+      return false;
+    }
+    if (env.loop().nowMillis() >= checkAtMillis) {
+      check();
+    }
+    return hosts.presumedMillis() >= millis;
+  }
+
+  private void check() {
+    checkAtMillis = Long.MAX_VALUE;
+    var rosters = new RosterClient(env, cluster);
+    env.loop()
+        .schedule(
+            ANSWER_MILLIS,
+            () -> {
+              hosts.review(rosters.roster().clocks(), cluster.nodes());
+              rosters.close();
+              checkAtMillis = env.loop().nowMillis() + (hosts.isKnown() ? CHECK_MILLIS : 0);
+            });
+  }
+}
