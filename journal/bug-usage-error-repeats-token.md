@@ -9,4 +9,5 @@ job's errors often go to a log that more people can read than the token.
 all was the other option, but "five is not an int" is the useful half of most such errors. A token that is typed with no
 option before it cannot be told from any other word, and is still quoted.
 
-**Test.** `MainTest.aMistakeRepeatsNoToken`. Five of its seven cases failed before. **Cost.** None.
+**Test.** `MainTest.aMistakeRepeatsNoToken`. Five of its first seven cases failed before. A tester of the fix found
+three more, now mended: a carriage return after the token, and `Bearer` before it, in the same word or its own. **Cost.** None.

@@ -76,7 +76,7 @@ public final class Main {
           HelpCommand.class);
 
   /** The option, also with a slip of the hand, and its value. */
-  private static final Pattern TOKEN = Pattern.compile("(?i)-tok\\w*[= ]+(\\S+)");
+  private static final Pattern TOKEN = Pattern.compile("(?i)-tok\\w*[=\\s]+(?:bearer\\s+)?(\\S+)");
 
   private Main() {}
 
@@ -126,7 +126,7 @@ public final class Main {
   /** The parser quotes the words that it cannot place, and jobs' errors go to shared logs. */
   private static String withoutTokens(String message, String[] args) {
     for (Matcher given = TOKEN.matcher(String.join(" ", args)); given.find(); ) {
-      message = message.replace(given.group(1) + "'", "[token]'");
+      message = message.replaceAll(Pattern.quote(given.group(1)) + "\\s*'", "[token]'");
     }
     return message;
   }

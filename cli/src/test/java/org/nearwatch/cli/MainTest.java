@@ -53,6 +53,9 @@ class MainTest {
     "status --token SECRET --token SECRET",
     "status --url --token=SECRET",
     "keys --token SECRET dir",
+    "'--token SECRET\r status'",
+    "status --token Bearer SECRET",
+    "--token Bearer\tSECRET status",
   })
   void aMistakeRepeatsNoToken(String command) {
     StringWriter err = new StringWriter();
