@@ -15,7 +15,7 @@
 
 **Fix, of the second.** The debt outlasts a stop. `RoutesTest.aCopyThatIsBehindGainsThoughEachStepHoldsItsMatcher` failed without it. On a matcher that is being held, the foremost copies now wait their turn.
 
-**The first is open, after two tries.** Compaction needs three times a file to rewrite it, so both kept three times the largest, and counted the other three files as smaller.
+**Two tries at the first failed.** Compaction needs three times a file to rewrite it, so both kept three times the largest, and counted the other three files as smaller.
 
 | the other three | seed 2040 | what it broke |
 |---|---|---|
@@ -23,4 +23,9 @@
 | of at most twice that | not run again | those three passed, but another run of 2,000 had one overflow, which went away with the old rule |
 
 The old rule had no overflow in 4,000 seeds. My guess is that its spare room also covers a burst: all of a step's bodies are taken before the matcher can stop, and a large file is the trace of such a step.
-A full disk is worse than a slow catch-up, so the change was undone. A real fix would bound what one step stores. `BodyStoreTest.oneOutsizedFileNeedsOnlyTheSpaceToBeRewrittenIn` shows the bug, and is expected to fail.
+A full disk is worse than a slow catch-up, so the change was undone.
+
+**Fix, of the first.** A step makes no large file, since new bodies are cut into files one by one. A fetch does, which ends a file only between chunks, and so does a disk that has shrunk. The rule of six stays. A matcher that is short of space now cuts
+any file of over three times the usual size into usual ones, and is then like one that never had it. `BodyStoreTest.oneOutsizedFileIsCutUpOnceSpaceIsShort` shows it.
+
+**Cost.** One more rewrite of such a file, for which three times its size must be free.

@@ -38,6 +38,9 @@ final class Compactor {
   /** Each round also verifies one file in this many, to find damage while a good copy exists. */
   private static final int SCRUB_ROUNDS = 64;
 
+  /** A file of more than so many usual ones, as a fetch can bring, is written anew in pieces. */
+  private static final long OUTSIZED = 3;
+
   private final Env env;
   private final BodyStore bodies;
   private final ArrayDeque<Usage> victims = new ArrayDeque<>();
@@ -100,7 +103,7 @@ final class Compactor {
                   census,
                   Stream.concat(absent(census, checkpoints), scrub(census, round).stream())
                       .toList(),
-                  choose(census, claims, thoroughness.leastNeeded, fileBytes),
+                  choose(census, claims, thoroughness, fileBytes),
                   env.disk().freeBytes());
             },
             survey -> {
@@ -140,7 +143,7 @@ final class Compactor {
 
   /** The files to rewrite, by position, so that neighbours end up together. */
   private static List<Usage> choose(
-      Census census, Claims claims, double leastNeeded, int fileBytes) {
+      Census census, Claims claims, Thoroughness thoroughness, int fileBytes) {
     List<Usage> chosen = new ArrayList<>();
     List<Usage> small = new ArrayList<>();
     for (Usage usage : census.segments()) {
@@ -148,7 +151,14 @@ final class Compactor {
       if (usage.needed().isEmpty() || segment.hasFailed()) {
         continue;
       }
-      if (usage.neededBytes() < leastNeeded * segment.recordBytes() || segment.lacksAnIndex()) {
+      // The space that a matcher keeps free goes by its largest file.
+      boolean isCutUp =
+          thoroughness == Thoroughness.SHORT_OF_SPACE
+              && segment.count() > 1
+              && segment.recordBytes() > OUTSIZED * fileBytes;
+      if (usage.neededBytes() < thoroughness.leastNeeded * segment.recordBytes()
+          || segment.lacksAnIndex()
+          || isCutUp) {
         chosen.add(usage);
       } else if (segment.fileBytes() < fileBytes / 4 && !claims.spans(segment.lastPosition())) {
         small.add(usage);
@@ -178,10 +188,14 @@ final class Compactor {
       end();
       return;
     }
-    String name = bodies.nextName();
+    long bytes = neededBytes(batch);
+    long pieceBytes = bytes > OUTSIZED * bodies.fileBytes() ? bodies.fileBytes() : Long.MAX_VALUE;
+    // Any two pieces in a row have more than one piece's bytes.
+    List<String> names =
+        Stream.generate(bodies::nextName).limit(1 + 2 * (bytes / pieceBytes)).toList();
     env.loop()
         .offloadChore(
-            () -> rewrite(batch, name),
+            () -> rewrite(batch, names, pieceBytes),
             rewrite -> {
               rewrittenBytes += rewrite.written().stream().mapToLong(BodySegment::fileBytes).sum();
               bodies.replace(rewrite.copied(), rewrite.written());
@@ -218,20 +232,36 @@ final class Compactor {
   private record Rewrite(
       List<BodySegment> copied, List<BodySegment> written, List<PositionList> unread) {}
 
-  private Rewrite rewrite(List<Usage> batch, String name) throws IOException {
-    BodyBuffer kept = new BodyBuffer((int) neededBytes(batch));
+  private Rewrite rewrite(List<Usage> batch, List<String> names, long pieceBytes)
+      throws IOException {
+    List<BodyBuffer> pieces = new ArrayList<>();
+    BodySegment.Sink keep =
+        (position, data, from, length) -> {
+          if (pieces.isEmpty() || pieces.getLast().bytes() > pieceBytes - length) {
+            pieces.add(new BodyBuffer((int) Math.min(pieceBytes, neededBytes(batch))));
+          }
+          pieces.getLast().put(position, data, from, length);
+        };
     Rewrite rewrite = new Rewrite(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     for (Usage usage : batch) {
-      PositionList unread = usage.segment().copy(usage.needed(), kept::put);
+      PositionList unread = usage.segment().copy(usage.needed(), keep);
       if (unread.size() == 0) {
         rewrite.copied().add(usage.segment());
       } else {
         rewrite.unread().add(unread);
       }
     }
-    if (!kept.isEmpty()) {
-      Space.Margin margin = Space.Margin.ofOptional(kept.bytes() / 2);
-      rewrite.written().add(BodySegment.writeLeaving(margin, env.disk(), name, kept));
+    try {
+      for (BodyBuffer piece : pieces) {
+        Space.Margin margin = Space.Margin.ofOptional(piece.bytes() / 2);
+        String name = names.get(rewrite.written().size());
+        rewrite.written().add(BodySegment.writeLeaving(margin, env.disk(), name, piece));
+      }
+    } catch (IOException e) {
+      for (BodySegment piece : rewrite.written()) {
+        piece.delete(env.disk());
+      }
+      throw e;
     }
     return rewrite;
   }

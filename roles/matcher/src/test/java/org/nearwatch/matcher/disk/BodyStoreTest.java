@@ -2,13 +2,14 @@ package org.nearwatch.matcher.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.io.Address;
-import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimWorld;
 
 class BodyStoreTest {
@@ -62,14 +63,20 @@ class BodyStoreTest {
   }
 
   @Test
-  @KnownBug(
-      value = "six times the largest file is kept free, so a small disk can have nothing spare",
-      failsWith = "to be between: [3145728L, 3670016L]")
-  void oneOutsizedFileNeedsOnlyTheSpaceToBeRewrittenIn() {
+  void oneOutsizedFileIsCutUpOnceSpaceIsShort() {
     put(FILE_BYTES / POST.length + 1);
+    bodies.seal();
+    world.await("the files", 5000, () -> bodies.unwrittenBytes() == 0);
     bodies.limitFilesTo(FILE_BYTES / 32);
 
-    assertThat(storage.workingBytes()).isBetween(3L * FILE_BYTES, 7L * FILE_BYTES / 2);
+    storage.compact(List.of(), Claims.ALL, Thoroughness.SHORT_OF_SPACE, 0, () -> {});
+    world.await("the round", 5000, () -> !storage.isCompacting());
+
+    assertThat(storage.workingBytes()).isLessThan(FILE_BYTES / 2);
+    assertThat(bodies.count()).isEqualTo(position);
+    for (long at = 1; at <= position; at++) {
+      assertThat(BodyStore.search(new ArrayList<>(bodies.segments()), at)).isEqualTo(POST);
+    }
   }
 
   private Storage open() {
