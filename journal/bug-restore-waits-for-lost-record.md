@@ -13,6 +13,8 @@ We did not let the store pass over the subscribe when a group is rebuilt. In a r
 
 **Tests.** `LastingDamageTest.aRestoreLeavesOutJustWhatTheBackupLacks` and `StoreFoundingIT.writesThatTheBackupLacksAreLeftOutAndChangeNoOtherResult`.
 
-**Cost.** A restore of a store node reads all shards twice before it copies its own, which was not timed on a large store. If a renewal is left out, its post has its earlier expiry again, and may stay past that until it is put anew.
+**Cost.** A restore of a store node reads all shards twice before it copies its own, which was not timed on a large store. If a renewal is left out, its post has its earlier expiry again.
+
+**A flaw in the first version.** A tester read that such a post would never expire, since it had left its segment's table of expiries. All earlier segments are now written anew in that case (`aPostWhoseRenewalIsLeftOutStillExpires`).
 
 **Still open.** Without a restore, such a group cannot be rebuilt (`aSubscribeThatNoNodeCanReadKeepsNoOtherFromBeingRebuilt`). That would take an order which ends a subscription by its position alone.

@@ -41,9 +41,14 @@ public final class ShardSalvage {
   public Result write(Disk disk, long wallMillis) throws IOException {
     List<Image.Part> parts = new ArrayList<>();
     List<Stretches> leftOut = new ArrayList<>();
+    // A renewed post has left its table of expiries, and only its renewal says which post it is.
+    int remadeBefore = 0;
+    for (int part = 0; part < checkpoint.image().parts().size(); part++) {
+      remadeBefore = wreck.lacksARenewal(part) ? part : remadeBefore;
+    }
     for (int part = 0; part < checkpoint.image().parts().size(); part++) {
       Image.Part old = checkpoint.image().parts().get(part);
-      if (wreck.endIfSound(part, 0).isPresent()) {
+      if (part >= remadeBefore && wreck.endIfSound(part, 0).isPresent()) {
         parts.add(old);
         continue;
       }

@@ -12,10 +12,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.plan.Extent;
+import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Renewal;
 import org.nearwatch.feed.Write;
 import org.nearwatch.storage.Pins;
 import org.nearwatch.storage.Stored;
+import org.nearwatch.store.index.Contents;
 import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimDisk;
 import org.nearwatch.testkit.SimNode;
@@ -250,6 +253,31 @@ class LastingDamageTest {
                     reply));
 
     assertThat(heard.answer).as("a page of the other subscribes").isNotNull();
+  }
+
+  @Test
+  void aPostWhoseRenewalIsLeftOutStillExpires() throws IOException {
+    SimDisk disk = new SimDisk();
+    try (ShardDraft draft = new ShardDraft(0, disk, new StoreSizes(1 << 20, 1 << 20, 0), 0)) {
+      for (long post = 1; post <= 40; post++) {
+        draft.add(post, PostFacts.expiring(rig.truth.lasting().record(), 1000));
+      }
+      draft.save(40, 0);
+      for (long post = 1; post <= 40; post++) {
+        draft.contents().renew(40 + post, Renewal.of(post, new byte[1], 2000));
+      }
+      draft.save(80, 0);
+      for (int bit = 0; bit < 4; bit++) {
+        disk.flipBit(draft.contents().files().getLast().name(), 0, bit);
+      }
+    }
+
+    assertThat(new ShardSalvage(disk.copy(), 0).write(disk, 0).leftOut().size()).isPositive();
+
+    List<Stored> expired = new ArrayList<>();
+    Contents.open(0, ShardCheckpoint.load(0, disk, Shelf.checkpointName(0)).image(), disk)
+        .visitExpired(2000, expired::add);
+    assertThat(expired).hasSize(40);
   }
 
   private void addSecondNode() {

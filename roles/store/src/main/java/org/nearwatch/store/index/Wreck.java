@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import org.nearwatch.core.io.Disk;
+import org.nearwatch.core.record.Records;
 import org.nearwatch.storage.Stored;
 
 /**
@@ -90,6 +91,19 @@ public record Wreck(Disk disk, Image image, long position, boolean corrects) {
         patch.addOwn(doc, remains.doc(doc));
       }
       return patch;
+    }
+  }
+
+  /** Whether a segment has a live renewal that cannot be read. */
+  public boolean lacksARenewal(int part) throws IOException {
+    IndexSegment segment = IndexSegment.open(disk, image.parts().get(part).file());
+    segment.close();
+    try (Remains remains = open(part)) {
+      return segment.hasRenewals
+          && Arrays.stream(remains.liveDocs(_ -> true))
+              .anyMatch(
+                  doc ->
+                      segment.kind(doc) == Records.NOTE && remains.doc(doc).record().length == 0);
     }
   }
 
