@@ -65,7 +65,14 @@ class FurthestCopyTest {
 
     rig.restartOn("s1", sound);
     // The other node may be live already, with the damaged copy.
-    rig.await("a sound copy", () -> rig.figure("s0", "shards_sourceless") == 0);
+    rig.await(
+        "an answer, and a sound copy",
+        () -> {
+          boolean answers = rig.answers();
+          boolean isSound = rig.figure("s0", "shards_sourceless") == 0;
+          assertThat(isSound || !rig.status("s0").troubles().isEmpty()).isTrue();
+          return answers && isSound;
+        });
     LeapTest.checkEachAndGoOn(rig);
   }
 

@@ -68,6 +68,8 @@ class BodyStoreTest {
     bodies.seal();
     world.await("the files", 5000, () -> bodies.unwrittenBytes() == 0);
     bodies.limitFilesTo(FILE_BYTES / 32);
+    var disk = world.node(new Address("matcher", 1)).disk();
+    disk.setCapacityBytes(disk.usedBytes() + 7L * FILE_BYTES / 2);
 
     storage.compact(List.of(), Claims.ALL, Thoroughness.SHORT_OF_SPACE, 0, () -> {});
     world.await("the round", 5000, () -> !storage.isCompacting());
