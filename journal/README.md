@@ -490,6 +490,7 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-frozen-node-still-writes](bug-frozen-node-still-writes.md): A test listed the files of a node that was not yet frozen.
 - [bug-usage-error-repeats-token](bug-usage-error-repeats-token.md): A usage error repeated the token.
 - [bug-replaced-record-not-dead-lettered](bug-replaced-record-not-dead-lettered.md): A bad Kafka record that a later one replaced was not reported (open in part).
+- [bug-test-counts-class-loading](bug-test-counts-class-loading.md): A test of allocation counted the loading of classes.
 - [bug-swollen-batch-test-flaky](bug-swollen-batch-test-flaky.md): A test of swollen batches failed on a loaded machine.
 - [bug-full-link-starves-readers](bug-full-link-starves-readers.md): A backlog of fills made the store refuse what readers waited for.
 - [bug-stop-closes-unread-request](bug-stop-closes-unread-request.md): A stopping gateway closed connections with requests in them.

@@ -230,6 +230,7 @@ class ErasureTest {
     bazaar.write(Bazaar.withdrawal(1));
 
     bazaar.world.runFor(ERASE_MILLIS);
+    assertThat(rolesWith(SECRET, "(?!kept-|spare-).*")).isEmpty();
     for (Role role : KEEPERS) {
       assertThat(rolesWith(SECRET)).contains(role);
       assertThat(bazaar.problems()).anyMatch(each -> each.matches(role.label() + "-.* run `rm .*"));
@@ -298,11 +299,15 @@ class ErasureTest {
   }
 
   private Set<Role> rolesWith(String marker) throws IOException {
+    return rolesWith(marker, ".*");
+  }
+
+  private Set<Role> rolesWith(String marker, String files) throws IOException {
     Set<Role> roles = EnumSet.noneOf(Role.class);
     for (NodeSpec node : cluster.all()) {
       SimDisk disk = cluster.machine(node).disk();
       for (String name : disk.list()) {
-        if (new String(disk.readAll(name), ISO_8859_1).contains(marker)) {
+        if (name.matches(files) && new String(disk.readAll(name), ISO_8859_1).contains(marker)) {
           roles.add(node.role());
         }
       }

@@ -35,6 +35,10 @@ class WatchRequestTest {
         "\"%s\""
       })
   void aHugeValueIsRefusedWithoutBeingCopied(String shape) {
+    // The first refusal in a process loads classes, which allocates some megabytes.
+    byte[] small = shape.formatted("ж" + "a".repeat(100_000)).getBytes(UTF_8);
+    assertThatThrownBy(() -> WatchRequest.parse(small, small.length)).isInstanceOf(Problem.class);
+
     byte[] body = shape.formatted("ж" + "a".repeat(8 << 20)).getBytes(UTF_8);
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long before = threads.getCurrentThreadAllocatedBytes();
