@@ -25,4 +25,15 @@ After a restore, a task first commits that it has no tenure, and then claims one
 **Left.** The log forgets a tenure in a restore or a forced recovery, or after claims of 32,768 other sources. If an old connector still runs then, either may win, and the other fails and says so.
 
 **A tester of the fix** showed that a connector with no tenure counts as the newest, however old it is. One whose gateway was down from its start took over from its successor, and replayed 2,000 sold listings.
-That is open, and no fix was tried (`aConnectorThatStallsFromItsStartYieldsToItsSuccessor`). Its first commit could record when it began.
+Each try had dated the tenure anew. Now the first commit records when the task started, and every try goes by that, in any worker.
+
+That alone would fail sound connectors. A claim looks younger than it is, by its time on the way. So after a lost answer, or a rebalance before the tenure is committed, a connector would take its own claim for a successor's.
+
+| telling one's own claim | verdict |
+|---|---|
+| Allow some slack | A successor within the slack is still ousted |
+| A third source, claimed once the tenure is committed | Two more calls, and a race in which both fail |
+| **Commit a retry key with the date** | Kept. The log answers a repeat with the first claim. Past the retry window the task fails, and says how to go on |
+
+For that, a claim's retry need now match only in its source.
+The tests are `aConnectorThatStallsFromItsStartYieldsToItsSuccessor` and the next three. **Cost:** none for a record. A date that one worker wrote may be read by another's clock, so two connectors that start within their workers' skew can be taken in the wrong order.

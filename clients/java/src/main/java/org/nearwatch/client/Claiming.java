@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** The calls by which a writer claims a source. */
 final class Claiming {
@@ -24,14 +25,18 @@ final class Claiming {
    */
   static OptionalLong claim(Gateways gateways, String source) throws InterruptedException {
     Optional<JsonNode> seen = look(gateways, source);
-    return seen.isEmpty() ? OptionalLong.empty() : replace(gateways, source, seen.get(), 0);
+    return seen.isEmpty()
+        ? OptionalLong.empty()
+        : replace(gateways, source, positionOf(seen.get()), 0, null);
   }
 
   /**
    * The same, unless a job that began later has claimed the source. The answer's age was measured
    * before it was sent, and this job's is measured after it came, so no delay lets this one win.
+   *
+   * <p>That also makes a job's own claim look like a later job's. Only its {@code key} tells.
    */
-  static OptionalLong claim(Gateways gateways, String source, Instant began)
+  static OptionalLong claim(Gateways gateways, String source, Instant began, @Nullable String key)
       throws InterruptedException {
     long calledNanos = System.nanoTime();
     long ageAtCall = Math.max(0, began.until(Instant.now(), MILLIS));
@@ -46,6 +51,10 @@ final class Claiming {
               ageAtCall + (System.nanoTime() - calledNanos) / 1_000_000,
               began.until(Instant.now(), MILLIS));
       if (seen.get().path("age_ms").asLong() < age) {
+        if (key != null) {
+          // It is fenced, unless the log knows the key.
+          return replace(gateways, source, 0, age, key);
+        }
         throw NearwatchException.of(
             409,
             Json.MAPPER
@@ -59,7 +68,7 @@ final class Claiming {
                     "a later job has claimed " + source + ", or the cluster was restored"));
       }
       try {
-        return replace(gateways, source, seen.get(), age);
+        return replace(gateways, source, positionOf(seen.get()), age, key);
       } catch (NearwatchException refusal) {
         if (!refusal.isFenced() || gateways.isOutOfPatience(calledNanos)) {
           throw refusal;
@@ -78,14 +87,19 @@ final class Claiming {
     return gateways.retried(gateway -> ask(gateways, gateway, "GET", source, "", "position"));
   }
 
-  private static OptionalLong replace(Gateways gateways, String source, JsonNode seen, long age)
+  private static long positionOf(JsonNode seen) {
+    return seen.path("position").asLong();
+  }
+
+  private static OptionalLong replace(
+      Gateways gateways, String source, long since, long age, @Nullable String key)
       throws InterruptedException {
     String body =
         Json.MAPPER
             .createObjectNode()
-            .put("since", seen.path("position").asLong())
+            .put("since", since)
             .put("age_ms", age)
-            .put("key", UUID.randomUUID().toString())
+            .put("key", key == null ? UUID.randomUUID().toString() : key)
             .toString();
     return gateways.retried(gateway -> tryClaim(gateways, gateway, source, body));
   }

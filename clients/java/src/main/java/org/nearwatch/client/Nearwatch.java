@@ -115,7 +115,15 @@ public final class Nearwatch implements AutoCloseable {
    * @throws NearwatchException which is fenced if a job that began later has claimed the source
    */
   public Claim claim(String source, Instant began) throws InterruptedException {
-    return new Claim(this, writes, source, Claiming.claim(gateways, source, began));
+    return new Claim(this, writes, source, Claiming.claim(gateways, source, began, null));
+  }
+
+  /**
+   * The same, for a job that may repeat the call, even in another process. Within the retry window,
+   * a repeat under the same key gives the first claim again, whether or not that still holds.
+   */
+  public Claim claim(String source, Instant began, String key) throws InterruptedException {
+    return new Claim(this, writes, source, Claiming.claim(gateways, source, began, key));
   }
 
   /** The live post with an id, as a match at no distance. */

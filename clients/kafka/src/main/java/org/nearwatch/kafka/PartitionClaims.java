@@ -3,12 +3,10 @@ package org.nearwatch.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import java.time.Instant;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.Function;
 import org.apache.kafka.common.TopicPartition;
@@ -17,6 +15,7 @@ import org.apache.kafka.connect.errors.RetriableException;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.nearwatch.client.Claim;
 import org.nearwatch.client.Nearwatch;
+import org.nearwatch.client.NearwatchException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +28,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Kafka orders only the tasks of one connector. So a connector that is new to a partition also
  * claims a second source, once, and that epoch is its <em>tenure</em>. A claim is used only if the
- * tenure still held after it was made.
+ * tenure still held after it was made. A tenure is refused if a connector that began later has one.
  */
 final class PartitionClaims {
   private static final Logger LOG = LoggerFactory.getLogger(PartitionClaims.class);
@@ -64,11 +63,10 @@ final class PartitionClaims {
             .toList();
     if (!wanted.isEmpty()) {
       // This one keeps a task that is cut off from Kafka from disturbing its successor.
-      Instant ownedAt = Instant.now();
       ownership.prove(wanted, unwritten);
       Map<TopicPartition, Claim> made = new HashMap<>();
       for (TopicPartition each : wanted) {
-        Claim claim = claim(each, ownedAt, unwritten);
+        Claim claim = claim(each, unwritten);
         if (!claim.isEnforced()) {
           warnOnce();
           return record -> claim;
@@ -88,16 +86,27 @@ final class PartitionClaims {
     return record -> requireNonNull(held.get(PartitionOwnership.partitionOf(record)));
   }
 
-  private Claim claim(
-      TopicPartition partition, Instant ownedAt, Map<TopicPartition, Long> unwritten)
+  private Claim claim(TopicPartition partition, Map<TopicPartition, Long> unwritten)
       throws InterruptedException {
     String source = sourceOf(partition);
-    if (ownership.tenure(partition).isEmpty()) {
-      Claim tenure = client.claim(source + TENURE, ownedAt);
+    var newcomer = ownership.newcomer(partition).orElse(null);
+    if (newcomer != null) {
+      Claim tenure;
+      try {
+        tenure = client.claim(source + TENURE, newcomer.began(), newcomer.key() + source);
+      } catch (NearwatchException e) {
+        if (e.isFenced()) {
+          if (!isForgotten(epochOf(source + TENURE))) {
+            throw replaced(partition, unwritten);
+          }
+          ownership.beginAnew(partition);
+        }
+        throw e;
+      }
       if (!tenure.isEnforced()) {
         return tenure;
       }
-      ownership.setTenure(partition, tenure.epoch());
+      ownership.setTenure(partition, tenure.epoch().orElseThrow());
     }
     Claim claim = client.claim(source);
     if (!claim.isEnforced()) {
@@ -107,14 +116,22 @@ final class PartitionClaims {
     long own = ownership.tenure(partition).orElseThrow();
     if (newest == own) {
       return claim;
-    } else if (newest < own || newest <= epochOf("kafka:none")) {
+    } else if (newest < own || isForgotten(newest)) {
       // Nobody has come later: the source was renamed, or the log has forgotten it.
-      ownership.setTenure(partition, OptionalLong.empty());
+      ownership.beginAnew(partition);
       return claim;
     }
+    throw replaced(partition, unwritten);
+  }
+
+  private boolean isForgotten(long epoch) throws InterruptedException {
+    return epoch <= epochOf("kafka:none");
+  }
+
+  private ConnectException replaced(TopicPartition partition, Map<TopicPartition, Long> unwritten) {
     // A task that has lost the partition may only have seen the tenure of its own successor.
     ownership.prove(List.of(partition), unwritten);
-    throw new ConnectException(
+    return new ConnectException(
         "a newer connector has taken over %s, and this one would undo its writes; delete this one, or reset its offsets to take the topic back, or give each its own %s if their ids differ"
             .formatted(partition, SinkSettings.SOURCE));
   }

@@ -2,13 +2,18 @@ package org.nearwatch.kafka;
 
 import java.lang.reflect.Field;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.ToLongFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
@@ -18,6 +23,7 @@ import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.RetriableException;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTaskContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Commits a task's offsets, and so learns whether it still owns its partitions. With each goes the
@@ -26,11 +32,19 @@ import org.apache.kafka.connect.sink.SinkTaskContext;
 final class PartitionOwnership {
   private static final Duration WAIT = Duration.ofSeconds(15);
   private static final String TENURE = "nearwatch tenure ";
+  private static final String NEWCOMER = "nearwatch began ";
+  private static final Pattern NEWCOMERS_NOTE = Pattern.compile(NEWCOMER + "(\\d{1,18}) (\\S+)");
+
+  /** A connector with no tenure yet: when it began, and the key of all its tries to claim one. */
+  record Newcomer(Instant began, String key) {}
 
   private final Consumer<?, ?> consumer;
 
   /** The metadata of each partition's commits. */
   private final Map<TopicPartition, String> notes = new HashMap<>();
+
+  /** Null once the task has had a tenure. It is new to a partition from then on as it meets it. */
+  private @Nullable Instant started = Instant.now();
 
   private PartitionOwnership(Consumer<?, ?> consumer) {
     this.consumer = consumer;
@@ -81,7 +95,7 @@ final class PartitionOwnership {
       Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
       for (TopicPartition each : partitions) {
         OffsetAndMetadata before = last.get(each);
-        notes.putIfAbsent(each, before == null ? "" : before.metadata());
+        notes.computeIfAbsent(each, unused -> noteAfter(before == null ? "" : before.metadata()));
         offsets.put(each, new OffsetAndMetadata(offsetOf.applyAsLong(each), notes.get(each)));
       }
       consumer.commitSync(offsets, WAIT);
@@ -97,17 +111,46 @@ final class PartitionOwnership {
     }
   }
 
+  private String noteAfter(String last) {
+    if (last.matches(TENURE + "\\d{1,18}")) {
+      started = null;
+      return last;
+    }
+    return NEWCOMERS_NOTE.matcher(last).matches()
+        ? last
+        : newcomersNote(started == null ? Instant.now() : started);
+  }
+
+  private static String newcomersNote(Instant began) {
+    return NEWCOMER + began.toEpochMilli() + " " + UUID.randomUUID();
+  }
+
+  /** Of a partition that was proved, unless it has a tenure. */
+  Optional<Newcomer> newcomer(TopicPartition partition) {
+    Matcher note = NEWCOMERS_NOTE.matcher(notes.getOrDefault(partition, ""));
+    return note.matches()
+        ? Optional.of(
+            new Newcomer(Instant.ofEpochMilli(Long.parseLong(note.group(1))), note.group(2)))
+        : Optional.empty();
+  }
+
   /** Of a partition that was proved. There is none once somebody has set the offset by hand. */
   OptionalLong tenure(TopicPartition partition) {
     String note = notes.getOrDefault(partition, "");
-    return note.matches(TENURE + "\\d{1,18}")
+    return note.startsWith(TENURE)
         ? OptionalLong.of(Long.parseLong(note.substring(TENURE.length())))
         : OptionalLong.empty();
   }
 
   /** For the next commits. */
-  void setTenure(TopicPartition partition, OptionalLong epoch) {
-    notes.put(partition, epoch.isPresent() ? TENURE + epoch.getAsLong() : "");
+  void setTenure(TopicPartition partition, long epoch) {
+    notes.put(partition, TENURE + epoch);
+    started = null;
+  }
+
+  /** From the next commit on, the connector is one that has just begun. */
+  void beginAnew(TopicPartition partition) {
+    notes.put(partition, newcomersNote(Instant.now()));
   }
 
   void revoke(Collection<TopicPartition> partitions) {

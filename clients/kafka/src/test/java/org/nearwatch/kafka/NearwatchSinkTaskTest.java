@@ -39,14 +39,22 @@ import org.nearwatch.testkit.KnownBug;
 /** A task against a stand-in gateway, which refuses a post whose text is a status. */
 class NearwatchSinkTaskTest {
   private static final TopicPartition ADS = new TopicPartition("ads", 0);
+  private static final long LONG_AGO = 1_000_000_000_000L;
 
   private final StandInWorker worker = new StandInWorker(ADS);
-  private final NearwatchSinkTask task = new NearwatchSinkTask(Duration.ZERO);
+  private NearwatchSinkTask task = new NearwatchSinkTask(Duration.ZERO);
   private final Map<String, String> settings = new HashMap<>();
   private final List<JsonNode> sent = new CopyOnWriteArrayList<>();
   private final AtomicInteger epoch = new AtomicInteger();
   private final Map<String, Integer> tenures = new ConcurrentHashMap<>();
   private final AtomicInteger lastTenure = new AtomicInteger();
+  private final Map<String, Integer> tenuresByKey = new ConcurrentHashMap<>();
+
+  /** When the other connector began, by the time of day. */
+  private volatile long rivalBegan;
+
+  private volatile long tenureAge = LONG_AGO;
+  private volatile boolean isReachable = true;
   private volatile int restoredAt;
   private volatile boolean hasRoom;
   private volatile int status = 200;
@@ -270,18 +278,68 @@ class NearwatchSinkTaskTest {
   }
 
   @Test
-  @KnownBug(
-      value = "a connector that has never reached the cluster counts as the newest",
-      failsWith = "[texts sent]")
   void aConnectorThatStallsFromItsStartYieldsToItsSuccessor() {
     worker.commitFailure = new CommitFailedException();
     List<SinkRecord> old = records("old");
     mustBeRepeated(old);
-    putWithAnotherConnector("new");
+    rivalBegan = putWithAnotherConnector("new");
     worker.commitFailure = null;
     Throwable refusal = catchThrowable(() -> task.put(old));
     assertThat(sent("text")).as("texts sent").containsExactly("new");
     assertThat(refusal).hasMessageContaining("a newer connector");
+  }
+
+  @Test
+  void aConnectorThatHasNeverReachedAGatewayIsNoNewerForARestart() {
+    isReachable = false;
+    mustBeRepeated(records("old"));
+    isReachable = true;
+    rivalBegan = putWithAnotherConnector("new");
+    restart();
+    assertThatThrownBy(() -> task.put(records("old"))).hasMessageContaining("a newer connector");
+    assertThat(sent("text")).containsExactly("new");
+    assertThat(lastTenure).hasValue(1);
+  }
+
+  @Test
+  void aConnectorKnowsItsOwnTenureThoughItCouldNotCommitIt() {
+    duringClaim = () -> worker.commitFailure = new CommitFailedException();
+    mustBeRepeated(records("good"));
+    duringClaim = () -> {};
+    worker.commitFailure = null;
+    restart();
+    tenureAge = 0;
+    task.put(records("good"));
+    assertThat(sent("text")).containsExactly("good");
+    assertThat(lastTenure).hasValue(1);
+  }
+
+  @Test
+  void aRestoreDoesNotReplaceAConnectorThatHasNoTenureYet() {
+    restoredAt = lastTenure.incrementAndGet();
+    awaitLaterMillisecond();
+    tenureAge = 0;
+    List<SinkRecord> poll = records("good");
+    mustBeRepeated(poll);
+    tenureAge = LONG_AGO;
+    task.put(poll);
+    assertThat(sent("text")).containsExactly("good");
+  }
+
+  private void restart() {
+    task.stop();
+    awaitLaterMillisecond();
+    task = new NearwatchSinkTask(Duration.ZERO);
+    task.initialize(worker);
+    task.start(settings);
+  }
+
+  /** Ages are whole milliseconds, and each of two may be rounded. */
+  private static void awaitLaterMillisecond() {
+    long later = System.currentTimeMillis() + 3;
+    while (System.currentTimeMillis() < later) {
+      Thread.onSpinWait();
+    }
   }
 
   @Test
@@ -332,12 +390,16 @@ class NearwatchSinkTaskTest {
     assertThat(sent("op")).as("the last write").endsWith("withdraw");
   }
 
-  private void putWithAnotherConnector(String text) {
+  /** Gives the time at which it began. */
+  private long putWithAnotherConnector(String text) {
+    awaitLaterMillisecond();
+    long began = System.currentTimeMillis();
     var other = new NearwatchSinkTask(Duration.ZERO);
     other.initialize(new StandInWorker(ADS));
     other.start(settings);
     other.put(records(text));
     other.stop();
+    return began;
   }
 
   private static SinkRecord ad(String id, String text, long offset) {
@@ -408,14 +470,12 @@ class NearwatchSinkTaskTest {
 
   private void answerClaim(HttpExchange exchange) throws IOException {
     String source = exchange.getRequestURI().getPath().replaceAll("/v1/sources/|/claim", "");
-    if (!isFinalized) {
+    if (!isReachable) {
+      answer(exchange, 503, problem(503, ""));
+    } else if (!isFinalized) {
       answer(exchange, 409, problem(409, ",'unfinalized':true"));
     } else if (source.matches(".*:(tenure|none)")) {
-      if (exchange.getRequestMethod().equals("POST")) {
-        tenures.put(source, lastTenure.incrementAndGet());
-      }
-      int tenure = Math.max(tenures.getOrDefault(source, 0), restoredAt);
-      answer(exchange, 200, "{'position':1,'age_ms':1000000000000,'epoch':" + tenure + "}");
+      answerTenure(exchange, source);
     } else if (exchange.getRequestMethod().equals("GET")) {
       answer(exchange, 200, "{'position':" + epoch + "}");
     } else if (Json.MAPPER.readTree(exchange.getRequestBody()).path("since").asInt()
@@ -424,6 +484,29 @@ class NearwatchSinkTaskTest {
     } else {
       duringClaim.run();
       answer(exchange, 200, "{'epoch':" + epoch.incrementAndGet() + "}");
+    }
+  }
+
+  private void answerTenure(HttpExchange exchange, String source) throws IOException {
+    int tenure = Math.max(tenures.getOrDefault(source, 0), restoredAt);
+    if (exchange.getRequestMethod().equals("GET")) {
+      long age = Math.min(tenureAge, System.currentTimeMillis() - rivalBegan);
+      answer(
+          exchange,
+          200,
+          "{'position':%s,'age_ms':%d,'epoch':%d}".formatted(lastTenure, age, tenure));
+      return;
+    }
+    JsonNode claim = Json.MAPPER.readTree(exchange.getRequestBody());
+    String key = source + claim.path("key").asText();
+    if (!tenuresByKey.containsKey(key) && claim.path("since").asInt() >= tenure) {
+      tenures.put(source, lastTenure.incrementAndGet());
+      tenuresByKey.put(key, lastTenure.get());
+    }
+    if (tenuresByKey.containsKey(key)) {
+      answer(exchange, 200, "{'epoch':" + tenuresByKey.get(key) + "}");
+    } else {
+      answer(exchange, 409, problem(409, ",'fenced':true"));
     }
   }
 

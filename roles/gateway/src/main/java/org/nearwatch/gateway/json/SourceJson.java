@@ -46,8 +46,13 @@ public final class SourceJson {
     if (length > 0) {
       ObjectReader.read(body, 0, length, List.of("key", "since", "age_ms"), fields);
     }
+    // A job that repeats its claim is older by then, and has seen more.
+    byte[] content = new SourceClaim(source, OptionalLong.empty()).toRecord();
     return new Write(
-        new SourceClaim(source, fields.since, fields.ageMillis).toRecord(), fields.key);
+        new SourceClaim(source, fields.since, fields.ageMillis).toRecord(),
+        fields.key,
+        content,
+        content);
   }
 
   /** An answer about a source, with {@code more} members. */
