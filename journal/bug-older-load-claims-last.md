@@ -18,9 +18,9 @@ The one age is measured before it is sent and the other after, so a delay can on
 | Keep only the age of the claim | Of two loads that start 200 ms apart, the older claims while the newer's JVM starts, and the newer gives up |
 | **Keep the age of the job** | Kept. No two clocks are compared |
 
-**Tests.** `LoadPlanTest.aLoadThatWaitsForItsClaimYieldsToALaterOneWithoutALedger` has a stand-in that now keeps this order, so it shows little by itself.
-The fix is shown by `ListingsIT`, `NearwatchTest.aJobTakesItsSourceFromAnOlderOneButNotFromAYounger` and the ages in `FencesTest`.
+**Tests.** `LoadPlanTest.aLoadThatWaitsForItsClaimYieldsToALaterOneWithoutALedger` claims from a stand-in that only tells ages.
+The fix is also shown by `ListingsIT`, `NearwatchTest.aJobTakesItsSourceFromAnOlderOneButNotFromAYounger` and the ages in `FencesTest`.
 
 **Cost.** The field `age_ms`, and 8 bytes for each source. If two loads wait out one outage, the older one's held claim may look the younger. The newer then fails, says so, and must be run again.
 
-**Left.** The log counts ages by the hosts' median clock, and ignores steps back. If that clock leaps forward while the older load waits, that load can still win.
+The log first counted ages by the hosts' median clock, which [could leap forward](bug-older-load-wins-by-fast-clock.md).

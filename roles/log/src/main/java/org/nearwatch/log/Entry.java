@@ -23,6 +23,7 @@ import org.nearwatch.feed.WriteFence;
  *   RUN       the id that the leader drew for its {@link Runs run}:8
  *   FENCES    the {@link WriteFence.Span}s of the next item's writes. From version 4, and where the rules
  *             keep epochs, no write is stored without it
+ *   PASSED    at least so many milliseconds since the entry before, by a steady clock. From version 4
  * </pre>
  *
  * <p>The id lets the node that proposed an entry know it again. Before version 3, a fingerprint has
@@ -40,7 +41,8 @@ public final class Entry {
     WRITES_OUTSIDE,
     LEAP_PAST,
     RUN,
-    FENCES
+    FENCES,
+    PASSED
   }
 
   private Entry() {}
@@ -73,6 +75,7 @@ public final class Entry {
         switch (in.oneOf(Item.values())) {
           case RULES -> Rules.read(in);
           case RUN -> in.i64();
+          case PASSED -> in.varlong();
           case FENCES -> in.list(WriteFence.Span::read);
           case SEAL_KEY -> in.bytes();
           case WRITES, WRITES_BUT_SUBSCRIBES -> any = in.varint() > 0;

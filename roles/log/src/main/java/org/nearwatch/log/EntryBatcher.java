@@ -179,13 +179,17 @@ final class EntryBatcher {
     return null;
   }
 
+  boolean hasProposed(long entryId) {
+    return proposed.stream().anyMatch(each -> each.id() == entryId);
+  }
+
   void applied(long entryId, History before, History after) {
     long endPosition = after.end();
     // Copies of a history that this entry ends may stand past the old end.
     long floor = hasSamePast(before, after) ? before.end() : endPosition;
     Proposal oldest = proposed.peekFirst();
     if (oldest == null || oldest.id() != entryId) {
-      if (proposed.stream().anyMatch(later -> later.id() == entryId)) {
+      if (hasProposed(entryId)) {
         restart();
       }
       return;
@@ -309,6 +313,10 @@ final class EntryBatcher {
     waitingBytes -= bytes;
     WireWriter entry = Entry.begin(nextId, clock.millis(), rules, bytes, level.current());
     entry.u8(Entry.Item.RUN.ordinal()).i64(run);
+    long passedMillis = clock.passedMillis();
+    if (level.current() >= WriteProtocol.FENCE_LEVEL) {
+      entry.u8(Entry.Item.PASSED.ordinal()).varint(passedMillis);
+    }
     if (needsSealKey.getAsBoolean()) {
       byte[] key = new byte[ClusterKey.SECRET_BYTES];
       loop.random().nextBytes(key);

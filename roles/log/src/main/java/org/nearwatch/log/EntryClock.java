@@ -8,7 +8,7 @@ import org.nearwatch.core.io.Loop;
 
 /**
  * The time of day for a leader's entries. Leaps and the age of the feed go by it, so it is that of
- * most hosts, if they are heard.
+ * most hosts, if they are heard. The ages of jobs go by the steady clock alone.
  */
 final class EntryClock {
   /** As often as nodes report. */
@@ -20,11 +20,15 @@ final class EntryClock {
   private final TimeOfDay time;
   private long reviewAtMillis = Long.MIN_VALUE;
 
+  /** No entry of the state was made later than this. */
+  private long countedToMillis;
+
   EntryClock(Loop loop, PresenceBoard board, List<NodeSpec> nodes) {
     this.loop = loop;
     this.board = board;
     this.nodes = nodes;
     time = new TimeOfDay(loop);
+    countedToMillis = loop.nowMillis();
   }
 
   long millis() {
@@ -33,5 +37,17 @@ final class EntryClock {
       time.review(board.clocks(), nodes);
     }
     return time.millis();
+  }
+
+  /** The state has taken in what another leader made. A node leads only once it has all that. */
+  void follow() {
+    countedToMillis = loop.nowMillis();
+  }
+
+  /** For each entry that this node proposes. The time in which no log node ran is left out. */
+  long passedMillis() {
+    long passed = loop.nowMillis() - countedToMillis;
+    follow();
+    return passed;
   }
 }

@@ -42,7 +42,7 @@ final class Epochs {
     return Math.min(clock - began, SourceClaim.MOST_AGE_MILLIS);
   }
 
-  /** A time of day that is set back must not make every new job seem older than the last. */
+  /** It must be no more than has passed, or an older job could pass for the newest. */
   void pass(long millis) {
     clock += Math.max(0, millis);
   }

@@ -214,9 +214,6 @@ final class FeedState {
     long id = in.i64();
     long lastWallMillis = wallMillis;
     wallMillis = in.varlong();
-    if (rules.keepEpochs()) {
-      epochs.pass(wallMillis - lastWallMillis);
-    }
     boolean restored = applied.equals(Restoration.POINT);
     applied = point;
     admission.beginTick(wallMillis);
@@ -257,6 +254,10 @@ final class FeedState {
           }
         }
         case FENCES -> fences = in.list(WriteFence.Span::read);
+        case PASSED -> {
+          long millis = in.varlong();
+          epochs.pass(rules.keepEpochs() ? millis : 0);
+        }
         case RUN -> runs = runs.with(in.i64(), position);
         case RULES -> adopt(Rules.read(in).at(plan.level()), effects);
       }

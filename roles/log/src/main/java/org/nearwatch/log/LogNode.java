@@ -216,6 +216,9 @@ public final class LogNode implements Node {
     long duplicatesBefore = state.duplicates();
     Publisher publisher = new Publisher(ledger);
     long id = state.apply(point, entry, publisher);
+    if (!gatherer.hasProposed(id)) {
+      clock.follow();
+    }
     nameCluster(state);
     backlog.applied(entry.length);
     shedding.applied(entry.length);
@@ -317,7 +320,12 @@ public final class LogNode implements Node {
     public void reach(long index, Consumer<LogPoint> done) {
       vouched = true;
       showCluster();
-      keeper.reach(index, done);
+      keeper.reach(
+          index,
+          point -> {
+            clock.follow();
+            done.accept(point);
+          });
     }
 
     @Override

@@ -30,7 +30,6 @@ import org.nearwatch.feed.SourceId;
 import org.nearwatch.feed.Write;
 import org.nearwatch.feed.WriteFence;
 import org.nearwatch.feed.WriteProtocol;
-import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimWorld;
 
 /** A writer that was replaced cannot write. */
@@ -104,6 +103,7 @@ class FencesTest {
     raiseLevel();
     assertThat(lookAt("a").ageMillis()).isEqualTo(SourceClaim.MOST_AGE_MILLIS);
     long hour = 3_600_000;
+    long claimedAt = world.nowMillis();
     for (long age : new long[] {hour, 5 * hour}) {
       append(
           new Write(
@@ -118,13 +118,25 @@ class FencesTest {
     world.runFor(60_000);
     log.specs().forEach(log::start);
     log.awaitReady();
-    assertThat(lookAt("a").ageMillis()).isBetween(hour + 65_000, 2 * hour);
+    long age = lookAt("a").ageMillis();
+    // Only a time of day could tell how long no node ran.
+    assertThat(age).isBetween(hour + 5000, hour + world.nowMillis() - claimedAt - 60_000);
   }
 
   @Test
-  @KnownBug(
-      value = "ages go by the entries' time of day, so a jump lets an older job win",
-      failsWith = "[the age of a new job]")
+  void aJobAgesThroughAnElection() {
+    raiseLevel();
+    long claimedAt = world.nowMillis();
+    claim("a");
+    world.runFor(5000);
+    world.node(firstLeader.address()).kill();
+    world.runFor(10_000);
+
+    long age = lookAt("a").ageMillis();
+    assertThat(world.nowMillis() - claimedAt - age).isBetween(0L, 200L);
+  }
+
+  @Test
   void aTimeOfDayThatJumpsAheadMakesNoJobOlder() {
     raiseLevel();
     append(
@@ -133,7 +145,7 @@ class FencesTest {
     log.addresses().forEach(each -> world.node(each).jumpWallClock(3_600_000));
     world.runFor(30_000);
 
-    assertThat(lookAt("a").ageMillis()).as("the age of a new job").isLessThan(60_000);
+    assertThat(lookAt("a").ageMillis()).as("the age of a new job").isBetween(30_000L, 31_000L);
   }
 
   @Test
