@@ -978,7 +978,10 @@ components:
       unevaluatedProperties: false
       allOf:
         - { $ref: "#/components/schemas/StoredPostFields" }
-        - { type: object, properties: { lifetime_expires_at: { $ref: "#/components/schemas/LifeEnd" } } }
+        - type: object
+          properties:
+            lifetime_expires_at: { $ref: "#/components/schemas/LifeEnd" }
+            renewed_position: { type: integer, format: int64, description: "Where an equal `PUT` last renewed the post, if any has." }
     Match:
       unevaluatedProperties: false
       allOf:

@@ -21,6 +21,6 @@ The checkpoint saves it, and a rewrite drops the void entries. The bit is only a
 **Fix.** The gateway adds a renewal to the edit if its time is later than the one that the store gave. In the feed it is a note with content, which routers and matchers already pass over. It holds a hash of the id, and nothing that needs erasing.
 Its row among the retry keys settles two races. A sweep that was read before it leaves that post out. And a second renewal that was read before it is stale, so the store can take the last one as the longest without reading the old record, which may be damaged.
 
-**Tests.** `WrongClocksTest.anEqualPutRenewsTheLifetime` failed before. Also `aRenewedPostKeepsItsPosition…` there, `EditsTest.trapASweepThatWasReadBeforeARenewalLeavesThatPost`, `ContentsTest.soTheyDoWhilePostsAreRenewed` and `EditorTest.anEqualPutRenewsALifetimeButNeverShortensIt`.
+**Tests.** `WrongClocksTest.anEqualPutRenewsTheLifetime` failed before. Also `aRenewedPostKeepsItsPosition…` there, `EditsTest.trapASweepThatWasReadBeforeARenewalLeavesThatPost`, `ContentsTest.soTheyDoWhilePostsAreRenewed` and `EditorTest.anEqualPutRenewsALifetimeButOneThatWasOvertakenDoesNotShortenIt`.
 
 **Cost.** Format level 2. Such a `PUT` takes two positions for one. By the layout, a renewed post takes 81 more bytes on each copy's disk, and as much heap as one more record. Nothing was timed.

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param attributesJson its attributes, likewise
  * @param expiresAt its RFC 3339 time, as it was given
  * @param cause only in a {@link Change}: {@code new}, {@code edited} or {@code moved_up}
+ * @param renewedPosition only of a post that was read by its id: where an equal put last renewed it
  */
 public record Match(
     String id,
@@ -32,7 +33,35 @@ public record Match(
     @JsonProperty("attributes") @JsonRawValue @JsonDeserialize(using = Spelling.class)
         @Nullable String attributesJson,
     @JsonProperty("expires_at") @Nullable String expiresAt,
-    @Nullable String cause) {
+    @Nullable String cause,
+    @JsonProperty("renewed_position") @Nullable Long renewedPosition) {
+
+  public Match(
+      String id,
+      long position,
+      double lat,
+      double lon,
+      double distanceMeters,
+      @Nullable String text,
+      List<String> keywords,
+      @Nullable String dataJson,
+      @Nullable String attributesJson,
+      @Nullable String expiresAt,
+      @Nullable String cause) {
+    this(
+        id,
+        position,
+        lat,
+        lon,
+        distanceMeters,
+        text,
+        keywords,
+        dataJson,
+        attributesJson,
+        expiresAt,
+        cause,
+        null);
+  }
 
   public Match(
       String id,

@@ -19,6 +19,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.Clocks;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.record.PostFacts;
@@ -139,15 +140,28 @@ final class Editor {
     return turn - now;
   }
 
-  private Edit edit(Write.Draft draft, List<Stored> live, long readAt, boolean leads) {
+  /**
+   * Whether an equal put must leave a trace. The first after a leap must, since that tells a post
+   * that is wanted from one whose withdrawal was lost. A lifetime is shortened only if no put that
+   * has overtaken this one can have given it.
+   */
+  private boolean renews(Stored kept, long expiry, long waitedMillis) {
+    long before = PostFacts.expiresAtMillis(kept.record(), 0);
+    return plan.get().level() >= Edit.LEVEL
+        && (expiry > before
+            || before - expiry > waitedMillis + Clocks.TOLERANCE_MILLIS
+            || Math.max(kept.position(), kept.renewedAt()) < plan.get().losses().leaptTo());
+  }
+
+  private Edit edit(
+      Write.Draft draft, List<Stored> live, long readAt, boolean leads, long beganMillis) {
     byte[] post = draft.post();
     if (post != null
         && live.size() == 1
         && RecordJson.haveSameFields(post, live.getFirst().record())) {
       Stored kept = live.getFirst();
       long expiry = PostFacts.expiresAtMillis(post, 0);
-      boolean renews =
-          plan.get().level() >= Edit.LEVEL && expiry > PostFacts.expiresAtMillis(kept.record(), 0);
+      boolean renews = renews(kept, expiry, loop.nowMillis() - beganMillis);
       byte[] renewal = renews ? Renewal.of(kept.position(), draft.id(), expiry) : null;
       return new Edit(readAt, draft.name(), leads, kept.position(), List.of(), null, renewal);
     }
@@ -297,7 +311,7 @@ final class Editor {
       } else if (isPost(index)) {
         hold(index, replace(draft(index), live, readAt, index < run.size() - 1), first);
       } else {
-        Edit edit = edit(draft(index), live, readAt, index < run.size() - 1);
+        Edit edit = edit(draft(index), live, readAt, index < run.size() - 1, beganMillis);
         lifeEnds.put(outcomes.size() + index, LifeEnd.of(draft(index), edit, live));
         hold(index, edit, first);
       }

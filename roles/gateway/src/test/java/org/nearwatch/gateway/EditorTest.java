@@ -112,7 +112,7 @@ class EditorTest {
 
     lifeEndMillis = 2000;
     assertThat(gateway.run(put("a", "one"), keyed)).containsOnly(receipt + ",'duplicate':true}");
-    assertThat(RecordJson.post(2, live.get(2L))).asString(UTF_8).contains("T00:00:01Z");
+    assertThat(RecordJson.post(new Stored(2, live.get(2L)))).asString(UTF_8).contains("T00:00:01Z");
 
     lifeEndMillis = 0;
     String own = put("a", "one").replace("{", "{'expires_at':'2099-01-01T00:00:00Z',");
@@ -120,7 +120,7 @@ class EditorTest {
   }
 
   @Test
-  void anEqualPutRenewsALifetimeButNeverShortensIt() {
+  void anEqualPutRenewsALifetimeButOneThatWasOvertakenDoesNotShortenIt() {
     raiseLevel();
     var gateway = new Gateway(1);
     String keyed = put("a", "one").replace("{", "{'key':'k',");
@@ -138,6 +138,19 @@ class EditorTest {
     lifeEndMillis = 0;
     assertThat(gateway.run(put("a", "one"))).containsExactly(receipt.formatted(""));
     assertThat(PostFacts.expiresAtMillis(live.get(3L), 0)).isEqualTo(PostFacts.NEVER);
+  }
+
+  @Test
+  void anEqualPutTakesALifetimeThatIsNewOrLower() {
+    raiseLevel();
+    var gateway = new Gateway(1);
+    gateway.run(put("a", "one"));
+
+    for (long end : new long[] {600_000, 5000}) {
+      lifeEndMillis = end;
+      gateway.run(put("a", "one"));
+      assertThat(PostFacts.expiresAtMillis(live.get(3L), 0)).isEqualTo(end);
+    }
   }
 
   @Test

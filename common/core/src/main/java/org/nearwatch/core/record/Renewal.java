@@ -4,8 +4,8 @@ import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.WireWriter;
 
 /**
- * A note that moves the expiry of a live post, which keeps its position. Only the store reads it,
- * so it changes no result and alerts nobody.
+ * A note that a live post was put again, with its expiry from now on. The post keeps its position.
+ * Only the store reads it, so it changes no result and alerts nobody.
  *
  * <pre>
  *   kind  the post's position:8  expiresAtMillis:8  the hash of the post's id:8

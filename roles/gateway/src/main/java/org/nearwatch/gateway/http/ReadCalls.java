@@ -90,7 +90,7 @@ final class ReadCalls {
           if (post == null) {
             exchange.fail(new Problem(404, "no post with id \"" + id + "\" is live"));
           } else {
-            byte[] json = RecordJson.post(post.position(), post.record());
+            byte[] json = RecordJson.post(post);
             exchange.answerIfRoom(Exchange.JSON, json.length, () -> json);
           }
         };

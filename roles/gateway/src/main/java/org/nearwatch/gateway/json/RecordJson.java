@@ -88,9 +88,13 @@ public final class RecordJson {
   }
 
   /** A live post, as a match shows it but for its distance, and with the end of its lifetime. */
-  public static byte[] post(long position, byte[] record) {
+  public static byte[] post(Stored post) {
     var out = new JsonOut().raw('{');
-    post(out, position, record, 0, record.length);
+    byte[] record = post.record();
+    post(out, post.position(), record, 0, record.length);
+    if (post.renewedAt() > 0) {
+      out.raw(",\"renewed_position\":").number(post.renewedAt());
+    }
     PostFields.showLifeEnd(PostFacts.lifeEndMillis(record), out);
     return out.raw("}\n").toBytes();
   }

@@ -21,6 +21,7 @@ import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.Keeping;
 import org.nearwatch.gateway.Problem;
 import org.nearwatch.gateway.Seal;
+import org.nearwatch.storage.Stored;
 
 /** Attributes, expiries and filters, from JSON to records and back. */
 class OptionalFieldsTest {
@@ -90,9 +91,10 @@ class OptionalFieldsTest {
     String shown =
         "{\"id\":\"p\",\"position\":7,\"lat\":1,\"lon\":2,\"text\":\"A red bike, as good as"
             + " new\",\"keywords\":[]";
-    assertThat(new String(RecordJson.post(7, record), UTF_8)).isEqualTo(shown + fields + "}\n");
-    assertThat(RecordJson.post(7, PostFacts.replacing(record)))
-        .isEqualTo(RecordJson.post(7, record));
+    assertThat(new String(RecordJson.post(new Stored(7, record)), UTF_8))
+        .isEqualTo(shown + fields + "}\n");
+    assertThat(RecordJson.post(new Stored(7, PostFacts.replacing(record))))
+        .isEqualTo(RecordJson.post(new Stored(7, record)));
   }
 
   @ParameterizedTest

@@ -46,7 +46,10 @@ record Renewals(List<Run> runs) {
       return post;
     }
     long expiry = Renewal.expiresAtMillis(renewal.run.record(renewal.doc), 0);
-    return new Stored(post.position(), PostFacts.expiring(post.record(), expiry));
+    // An expiry that its writer gave never moves, and keeps its spelling.
+    boolean hasMoved = expiry != PostFacts.expiresAtMillis(post.record(), 0);
+    byte[] record = hasMoved ? PostFacts.expiring(post.record(), expiry) : post.record();
+    return new Stored(post.position(), record, renewal.position);
   }
 
   /** Whether a doc's entry in the table of expiries still holds. */
