@@ -82,9 +82,6 @@ class WrongClocksTest {
   }
 
   @Test
-  @KnownBug(
-      value = "a lifetime counts from a fast clock that cannot be outvoted, and is never shortened",
-      failsWith = "[the live versions]")
   void anEqualPutMendsALifetimeThatFastClocksGave() {
     byte[] id = {'1'};
     Write put = Write.draft(id, Bazaar.lamp(1).record(), null, id);
@@ -106,17 +103,42 @@ class WrongClocksTest {
         .forEach(node -> cluster.machine(node).jumpWallClock(hours * HOUR_MILLIS));
   }
 
-  /** A lifetime that is given under such clocks is longer, so this post comes before. */
   @Test
   void aPostLivesItsTimeThoughAlmostHalfOfTheHostsAreAhead() {
-    long sentAt = bazaar.world.nowMillis();
+    jumpAlmostHalfAhead();
+
+    assertLivesItsTime(1);
+    assertLivesItsTime(2);
+  }
+
+  @Test
+  @KnownBug(
+      value =
+          "a gateway that has never heard the hosts agree cannot tell fast clocks from slow ones",
+      failsWith = "[the live versions]")
+  void aGatewayThatStartsWhileClocksAreAheadGivesNoLongerLifetime() {
+    jumpAlmostHalfAhead();
+    bazaar.world.runFor(LIFETIME_MILLIS);
+    cluster.machine(bazaar.gateway).kill();
+    cluster.start(bazaar.gateway);
+    bazaar.await("readiness", () -> cluster.gateway(bazaar.gateway).whyNotReady() == null);
+
     bazaar.write(Bazaar.lamp(1));
-    List<NodeSpec> hosts =
-        Stream.concat(cluster.all(Role.STORE).stream(), cluster.all().stream()).distinct().toList();
+    bazaar.world.runFor(LIFETIME_MILLIS + 3000);
 
-    jumpAllBut(hosts.subList((hosts.size() - 1) / 2, hosts.size()), 1);
+    assertThat(bazaar.feed.liveAt("1", bazaar.feed.end())).as("the live versions").isEmpty();
+  }
 
-    assertLeavesALifetimeAfter(1, sentAt);
+  private void jumpAlmostHalfAhead() {
+    List<String> hosts =
+        Stream.concat(cluster.all(Role.STORE).stream(), cluster.all().stream())
+            .map(NodeSpec::host)
+            .distinct()
+            .toList();
+    List<String> ahead = hosts.subList(0, (hosts.size() - 1) / 2);
+    cluster.all().stream()
+        .filter(node -> ahead.contains(node.host()))
+        .forEach(node -> cluster.machine(node).jumpWallClock(HOUR_MILLIS));
   }
 
   @ParameterizedTest
