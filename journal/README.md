@@ -589,7 +589,8 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-older-load-claims-last](bug-older-load-claims-last.md): A load that waited for its first answer undid a later one.
 - [bug-restore-revives-sold-listings](bug-restore-revives-sold-listings.md): Sold listings that a restore brought back stayed for good.
 - [bug-table-loses-last-rows](bug-table-loses-last-rows.md): A plain table that lost only its last rows passed for whole.
-- [bug-older-load-wins-by-fast-clock](bug-older-load-wins-by-fast-clock.md): A fast clock lets an older load undo a newer one (open).
+- [bug-older-load-wins-by-fast-clock](bug-older-load-wins-by-fast-clock.md): A fast clock let an older load undo a newer one.
+- [bug-ledger-withdraws-confirmed-listing](bug-ledger-withdraws-confirmed-listing.md): After a restore, a ledger withdrew a listing that another writer had put.
 
 ### Clients and the live page
 
@@ -646,7 +647,7 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-slow-backup-clock](bug-slow-backup-clock.md): A slow clock, or a bad bit, made a converted store expire early.
 - [bug-slow-gateway-clock](bug-slow-gateway-clock.md): One gateway's slow clock removed confirmed posts.
 - [bug-slow-leader-clock](bug-slow-leader-clock.md): The leader's slow clock stopped all expiry, in a healthy cluster.
-- [bug-fast-clock-keeps-posts](bug-fast-clock-keeps-posts.md): A fast clock gives a post too long a lifetime (open).
+- [bug-fast-clock-keeps-posts](bug-fast-clock-keeps-posts.md): A fast clock gives a post too long a lifetime (partly open).
 - [bug-fast-majority-expires-posts](bug-fast-majority-expires-posts.md): Fast clocks on most of the hosts that were up expired posts early.
 - [bug-restarts-stop-log-erasure](bug-restarts-stop-log-erasure.md): A log node that restarted daily never erased its old feed.
 - [bug-expired-posts-after-outage](bug-expired-posts-after-outage.md): After an outage of the store, streams got posts that had expired (open for lifetimes).

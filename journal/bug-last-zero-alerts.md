@@ -20,3 +20,7 @@ That covers both directions, decimal commas and any number of places. A column i
 **Cost.** The plan parses each row's `data`. In a column of versions under another name, a correction of its only `1.10` to `1.1` waits for the listing's next edit.
 
 **A tester of the fix** lost the edit of `2.10` to `2.1` in a live feed, whose first row looked like a whole column. A feed now shows no style (`LoadPlanTest.aLiveFeedsFirstRowIsNoWholeColumn`). A file of only the edited rows still passes for the whole column.
+
+**That was mended next.** No file's style proves anything, since any file may hold only edited rows, and a whole export may have had only one `2.10`. The proof is in the live posts. At a column's first doubtful cell, the load reads those of up to 256 of its different numbers, and needs more than five to be respelled.
+A column that is named as a measure needs no such proof. That list has no end, but a name that it lacks now costs an alert, and not an edit. (`UnchangedListingsTest.anEditIsOneThoughTheFileHasNoOtherRow`, and the cases `room` and `yta`.)
+It costs those reads, and one alert for each respelled row of a column with few different numbers.

@@ -25,6 +25,6 @@ Those posts count toward no limit. A month's sales are over a fifth, and a load 
 **Left.** `--previous` keeps no record, and the cluster does not know which export a post came from. So there the user must give the old exports.
 
 **A tester of the fix** moved ten cars unchanged from one branch's export to another's, after the backup. After the restore, the second branch's load found them `unchanged`, so they kept their old positions, and the first one's withdrew them.
-A ledger now also keeps the position at which it first listed each id. In a new era, an equal post that is older than that is withdrawn and put again, which alerts as any lost write's repeat does (`aRestoreLetsNoLedgerWithdrawWhatHasMovedToAnotherExport`).
+A ledger then also kept the position at which it first listed each id. In a new era, an equal post that is older than that is withdrawn and put again, which alerts as any lost write's repeat does (`aRestoreLetsNoLedgerWithdrawWhatHasMovedToAnotherExport`).
 We first kept the newest position, and `NightsTest` showed unchanged listings alerting after a second restore.
-The second branch needs a ledger that had the id before the restore. Any other equal `PUT` leaves no trace (`aRestoreLetsNoLedgerWithdrawWhatAnotherWriterHasConfirmed`, expected to fail).
+That was not enough, and [is replaced](bug-ledger-withdraws-confirmed-listing.md).

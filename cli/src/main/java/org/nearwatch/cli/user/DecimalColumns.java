@@ -3,15 +3,23 @@ package org.nearwatch.cli.user;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BiConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
  * Tells the areas 72.50 and 72.5, which are the same, from the versions 1.10 and 1.1. A program
- * respells a whole column, while an edit leaves the other cells as they were. See
- * journal/bug-last-zero-alerts.md.
+ * respells a whole column, while an edit leaves the other cells as they were. A file may have only
+ * edited rows, so its style alone proves nothing: the column must be named as a measure, or the
+ * live posts must show many of its numbers respelled. See journal/bug-last-zero-alerts.md.
  */
 final class DecimalColumns {
   private static final Pattern NUMBER =
@@ -25,6 +33,16 @@ final class DecimalColumns {
       Pattern.compile(
           "(?i).*(?:version|firmware|release|revision).*"
               + "|(?:.*[ _.-])?(?:ver|rev|os|build|model|code|sku|id|no|nr|chapter|section)");
+
+  private static final Pattern MEASURE =
+      Pattern.compile(
+          "(?iu)(?:.*[ _.-])?(?:area|weight|length|width|height|depth|distance|sqm|m2|kg|cm"
+              + "|\\p{L}*(?:fläche|gewicht))(?:[ _.-].*)?");
+
+  /** Of one column. A tenth of all numbers end in a zero. */
+  private static final int SAMPLES = 256;
+
+  private static final int ALL_SAMPLES = 100_000;
 
   /** Objects may each have members of their own, but memory is bounded. */
   private static final int MOST_COLUMNS = 10_000;
@@ -60,26 +78,52 @@ final class DecimalColumns {
 
   private final Map<String, Style> styles = new HashMap<>();
 
+  /** For each column, some of its different numbers, each with the id of a row that has it. */
+  private final Map<String, Map<String, String>> samples = new HashMap<>();
+
+  private final Map<String, Boolean> respelled = new HashMap<>();
+  private final LivePosts live;
+  private int sampled;
+
+  DecimalColumns(LivePosts live) {
+    this.live = live;
+  }
+
   /** Takes note of a row of today's export. */
-  void see(ObjectNode row) {
+  void see(String id, ObjectNode row) {
+    forEachNumber(
+        row,
+        (name, number) -> {
+          if (styles.size() < MOST_COLUMNS || styles.containsKey(name)) {
+            styles.merge(name, Style.of(number), Style::and);
+            Map<String, String> some = samples.computeIfAbsent(name, _ -> new HashMap<>());
+            if (some.size() < SAMPLES && sampled < ALL_SAMPLES) {
+              sampled += some.putIfAbsent(number.group(), id) == null ? 1 : 0;
+            }
+          }
+        });
+  }
+
+  private static void forEachNumber(ObjectNode row, BiConsumer<String, Matcher> visitor) {
     if (row.has("data")) {
       try {
-        see("data", Difference.treeOf(row).path("data"));
+        forEachNumber("data", Difference.treeOf(row).path("data"), visitor);
       } catch (IllegalArgumentException _) {
         // The row is rejected when it is sent.
       }
     }
   }
 
-  private void see(String name, JsonNode value) {
+  private static void forEachNumber(
+      String name, JsonNode value, BiConsumer<String, Matcher> visitor) {
     if (value.isObject()) {
-      value.forEachEntry(this::see);
+      value.forEachEntry((member, each) -> forEachNumber(member, each, visitor));
     } else if (value.isArray()) {
-      value.forEach(each -> see(name, each));
-    } else if (value.isTextual() && (styles.size() < MOST_COLUMNS || styles.containsKey(name))) {
+      value.forEach(each -> forEachNumber(name, each, visitor));
+    } else if (value.isTextual()) {
       Matcher number = NUMBER.matcher(value.textValue().strip());
       if (number.matches()) {
-        styles.merge(name, Style.of(number), Style::and);
+        visitor.accept(name, number);
       }
     }
   }
@@ -103,7 +147,41 @@ final class DecimalColumns {
       return true;
     }
     Style style = styles.get(name);
-    return style != null && style.isOfAProgram() && !CODE.matcher(name).matches();
+    return style != null
+        && style.isOfAProgram()
+        && !CODE.matcher(name).matches()
+        && (AttributeColumns.isPrice(name)
+            || MEASURE.matcher(name).matches()
+            || respelled.computeIfAbsent(name, this::hasManyRespelled));
+  }
+
+  /** It is asked before the first row is put that depends on it. */
+  private boolean hasManyRespelled(String name) {
+    List<CompletableFuture<Boolean>> answers = new ArrayList<>();
+    try {
+      for (var sample : samples.getOrDefault(name, Map.of()).entrySet()) {
+        answers.add(
+            live.lookUp(sample.getValue())
+                .thenApply(
+                    post ->
+                        post.isPresent() && respells(post.get().fields(), name, sample.getKey())));
+      }
+    } catch (InterruptedException e) {
+      throw new CompletionException(e);
+    }
+    return answers.stream().filter(CompletableFuture::join).count() > LoadPlan.FEW;
+  }
+
+  private static boolean respells(ObjectNode post, String column, String now) {
+    Set<String> spellings = new HashSet<>();
+    forEachNumber(
+        post,
+        (name, number) -> {
+          if (name.equals(column) && valueOf(number.group()).compareTo(valueOf(now)) == 0) {
+            spellings.add(number.group());
+          }
+        });
+    return !spellings.isEmpty() && !spellings.contains(now);
   }
 
   private static BigDecimal valueOf(String number) {

@@ -1,6 +1,7 @@
 package org.nearwatch.cli.user;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
@@ -33,7 +34,7 @@ interface Destination {
 
   CompletableFuture<Receipt> withdraw(String id) throws InterruptedException;
 
-  /** A live post, with its fields as they were spelled. */
+  /** A live post: where it was stored or last renewed, and its fields as they were spelled. */
   record Live(long position, ObjectNode fields) {}
 
   /** Any thread may ask. */
@@ -57,15 +58,20 @@ interface Destination {
 
   final class Cluster implements Destination {
     private final Nearwatch client;
+    private final Instant began;
     private volatile @Nullable Claim claim;
 
     Cluster(Nearwatch client) {
+      this(client, Instant.ofEpochMilli(ManagementFactory.getRuntimeMXBean().getStartTime()));
+    }
+
+    Cluster(Nearwatch client, Instant began) {
       this.client = client;
+      this.began = began;
     }
 
     @Override
     public boolean claim(String source) throws IOException, InterruptedException {
-      var began = Instant.ofEpochMilli(ManagementFactory.getRuntimeMXBean().getStartTime());
       try {
         claim = client.claim(source, began);
       } catch (NearwatchException refusal) {
@@ -110,7 +116,11 @@ interface Destination {
       // No path can name the ids that are dots.
       return (Ids.canBeStored(id) && !id.matches("\\.\\.?"))
           ? (claim == null ? client.livePost(id) : claim.livePost(id))
-              .map(post -> new Live(post.position(), fieldsOf(post)))
+              .map(
+                  post ->
+                      new Live(
+                          requireNonNullElse(post.renewedPosition(), post.position()),
+                          fieldsOf(post)))
           : Optional.empty();
     }
 

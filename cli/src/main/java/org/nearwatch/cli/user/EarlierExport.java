@@ -40,7 +40,7 @@ final class EarlierExport {
     var ids =
         new LoadLedger.Visitor() {
           @Override
-          public void id(String id, long position) {
+          public void id(String id) {
             earlier.add(0, id);
           }
         };

@@ -6,8 +6,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.temporal.ChronoUnit;
@@ -20,7 +18,7 @@ import org.nearwatch.client.Json;
 final class Export {
   static final int ABSENT = -1;
 
-  final DecimalColumns decimals = new DecimalColumns();
+  final DecimalColumns decimals;
 
   private final Destination destination;
   private final Instant began = Instant.now().truncatedTo(ChronoUnit.SECONDS);
@@ -32,21 +30,19 @@ final class Export {
   /** For each id that is running, a hash of its first row that has not expired. */
   private final IntList contents = new IntArrayList();
 
-  /** For each id, its post's position when the export first listed it. */
-  private final LongList positions = new LongArrayList();
-
   private final BitSet running = new BitSet();
   private final BitSet rejected = new BitSet();
   private final BitSet repeated = new BitSet();
 
   Export(Destination destination) {
     this.destination = destination;
+    decimals = new DecimalColumns(new LivePosts(destination));
     numbers.defaultReturnValue(ABSENT);
   }
 
   void add(String id, Rows.Row row) throws InterruptedException {
     int number = enter(id);
-    decimals.see(row.fields());
+    decimals.see(id, row.fields());
     if (!running.get(number) && !hasExpired(row)) {
       running.set(number);
       contents.set(number, contentOf(row));
@@ -64,7 +60,6 @@ final class Export {
       return known;
     }
     contents.add(0);
-    positions.add(Long.MAX_VALUE);
     return size() - 1;
   }
 
@@ -75,22 +70,6 @@ final class Export {
 
   int numberOf(String id) {
     return numbers.get(hash(id));
-  }
-
-  /** Any thread may call, once all ids are in. It ignores other ids. */
-  synchronized void wasAt(String id, long position) {
-    int number = numberOf(id);
-    if (number != ABSENT) {
-      positions.set(number, Math.min(position, positions.getLong(number)));
-    }
-  }
-
-  /** 0 if none is known. */
-  synchronized long positionOf(String id) {
-    int number = numberOf(id);
-    return number == ABSENT || positions.getLong(number) == Long.MAX_VALUE
-        ? 0
-        : positions.getLong(number);
   }
 
   boolean isRepeated(int number) {

@@ -35,7 +35,7 @@ import org.nearwatch.runtime.Durably;
  * is forgotten, wherever a load stops, nor one that a restore brings back.
  *
  * <pre>
- *   in gzip:  version:4  each id and its post's position:8  an empty id
+ *   in gzip:  version:4  each id  an empty id
  *              the names of the {@link Shape}'s two parts  era:8
  *             each withdrawal's id and position:8, the newest first  an empty id
  *             whether older ones were dropped:1
@@ -47,10 +47,8 @@ final class LoadLedger implements Closeable {
 
   /** Hears the parts of an entry. */
   interface Visitor {
-    /**
-     * In the export's order. The position is its first post's, or 0 if that load was not complete.
-     */
-    default void id(String id, long position) throws IOException {}
+    /** In the export's order. */
+    default void id(String id) throws IOException {}
 
     /** In that {@link Destination#era}, no post with the id was live that is older than this. */
     default void withdrawal(String id, long position, long era)
@@ -114,7 +112,7 @@ final class LoadLedger implements Closeable {
         throw new Refusal(entry + ": " + FORMAT.refusal(version).getMessage());
       }
       for (String id = in.readUTF(); !id.isEmpty(); id = in.readUTF()) {
-        visitor.id(id, in.readLong());
+        visitor.id(id);
       }
       var shape =
           new Shape(Ending.Mark.valueOf(in.readUTF()), LastRows.Habit.valueOf(in.readUTF()));
@@ -135,7 +133,6 @@ final class LoadLedger implements Closeable {
 
   void add(String id) throws IOException {
     out.writeUTF(id);
-    out.writeLong(0);
   }
 
   /** After this, the ids outlast a power cut. */
@@ -173,9 +170,8 @@ final class LoadLedger implements Closeable {
       Visitor ids =
           new Visitor() {
             @Override
-            public void id(String id, long none) throws IOException {
+            public void id(String id) throws IOException {
               file.writeUTF(id);
-              file.writeLong(today.positionOf(id));
             }
           };
       endIds(file, read(entry, ids).shape(), era);

@@ -36,9 +36,6 @@ final class LoadPlan implements Rows.Sink {
   /** The ids that only earlier exports have, each once. */
   final List<Gone> gone = new ArrayList<>();
 
-  /** Whether the cluster may have lost writes of the ledger's loads. */
-  boolean mayFollowALoss;
-
   private final Rows.Checked file;
   private final Rows reader;
   private final Export today;
@@ -98,7 +95,7 @@ final class LoadPlan implements Rows.Sink {
         .max(comparingInt(each -> each.shared.cardinality()))
         .ifPresent(nearest -> habit = lastRowsOf(nearest, withdrawn).habit());
     if (ledger != null && live.areKnown()) {
-      addReturned(ledger, era);
+      addReturned(ledger, era, withdrawn.size());
     }
   }
 
@@ -288,18 +285,15 @@ final class LoadPlan implements Rows.Sink {
 
   /**
    * Adds the listings that were withdrawn in another era, and are live again. They count toward no
-   * limit, since a load has judged them. One that was stored since is somebody else's.
+   * limit, since a load has judged them. One that was put since is somebody else's, but only a
+   * cluster that has eras notes an equal put.
    */
-  private void addReturned(LoadLedger from, long now) throws IOException, InterruptedException {
+  private void addReturned(LoadLedger from, long now, long withdrawals)
+      throws IOException, InterruptedException {
     LivePosts.Search returned = live.new Search();
     LongPredicate isPast = era -> era != now || now == LoadLedger.NO_ERA;
     var visitor =
         new LoadLedger.Visitor() {
-          @Override
-          public void id(String id, long position) {
-            today.wasAt(id, position);
-          }
-
           @Override
           public void withdrawal(String id, long position, long era) throws InterruptedException {
             if (isPast.test(era) && today.numberOf(id) == Export.ABSENT) {
@@ -309,7 +303,6 @@ final class LoadPlan implements Rows.Sink {
         };
     for (Path entry : from.entries()) {
       LoadLedger.Summary summary = LoadLedger.read(entry, visitor);
-      mayFollowALoss |= isPast.test(summary.era());
       if (summary.hasDropped() && isPast.test(summary.era())) {
         reader
             .columns()
@@ -318,6 +311,16 @@ final class LoadPlan implements Rows.Sink {
                     .formatted(LoadLedger.MOST_WITHDRAWALS));
       }
     }
-    returned.found().stream().filter(leaving::add).forEach(id -> gone.add(new Gone(0, id)));
+    List<String> back = returned.found().stream().filter(leaving::add).toList();
+    back.forEach(id -> gone.add(new Gone(0, id)));
+    long all = withdrawals + back.size();
+    if (now == LoadLedger.NO_ERA
+        && !back.isEmpty()
+        && (options.mostWithdrawals == null || options.mostWithdrawals < all)) {
+      doubts.add(
+          "%,d listings that were sold are live again, and until its upgrade is finalized the cluster cannot tell whether another writer has put them"
+              .formatted(back.size()),
+          "--max-withdrawals " + all);
+    }
   }
 }

@@ -44,23 +44,13 @@ final class Puts implements AutoCloseable {
     this.ignored = ignored.stream().map(ColumnMapping::plain).toList();
   }
 
-  /**
-   * An equal post from before {@code storedAt} is one that a restore has brought back. It is stored
-   * anew, or the ledger of an export that had sold it would withdraw it again.
-   */
-  CompletableFuture<Receipt> send(String id, ObjectNode row, long storedAt)
-      throws InterruptedException {
+  CompletableFuture<Receipt> send(String id, ObjectNode row) throws InterruptedException {
     CompletableFuture<Optional<Destination.Live>> found = live.lookUp(id);
     return CompletableFuture.supplyAsync(
             () -> {
               try {
                 Destination.Live same =
                     found.join().filter(post -> isSame(row, post.fields())).orElse(null);
-                if (same != null && same.position() < storedAt) {
-                  return destination
-                      .withdraw(id)
-                      .thenCombine(destination.send(WriteKind.PUT, row), (_, put) -> put);
-                }
                 return destination.send(WriteKind.PUT, same == null ? row : same.fields());
               } catch (InterruptedException e) {
                 throw new CompletionException(e);

@@ -131,16 +131,7 @@ final class ReplacingImport extends Import {
       }
       outcomes.addExpired(rows, row.line(), id, destination.withdraw(id));
     } else {
-      long storedAt = plan != null && plan.mayFollowALoss ? today.positionOf(id) : 0;
-      outcomes.add(
-          rows,
-          row,
-          puts.send(id, row.fields(), storedAt)
-              .thenApply(
-                  receipt -> {
-                    today.wasAt(id, receipt.position());
-                    return receipt;
-                  }));
+      outcomes.add(rows, row, puts.send(id, row.fields()));
     }
   }
 

@@ -352,9 +352,13 @@ class LoadPlanTest {
   }
 
   private void assertLaterLoadWins(String... options) throws Exception {
-    site.duringNextClaim.set(
-        () -> assertDoesNotThrow(() -> load(table(0, 1).replace("car", "van"), options)));
-    var _ = load(table(0, 1), options);
+    try (var gateway = new StandInSource()) {
+      site.gateway = gateway;
+      gateway.duringNextCall.set(
+          () -> assertDoesNotThrow(() -> load(table(0, 1).replace("car", "van"), options)));
+      assertThat(load(table(0, 1), options)).isOne();
+    }
+    assertThat(site.err.toString()).contains("a later load has begun");
     assertThat(site.posts.toString()).as("the later load's post").contains("van");
   }
 
@@ -364,14 +368,14 @@ class LoadPlanTest {
     assertThat(load(table(0, 2), ledger)).isZero();
     var backup = Map.copyOf(site.posts);
     assertThat(load(table(1, 2), ledger)).isZero();
-    site.posts.putAll(backup);
+    site.restore(backup);
     assertThat(load(table(1, 2), ledger)).isZero();
     assertThat(site.posts).as("the posts after a restore").containsOnlyKeys("n1");
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void weeksOfSalesThatReturnNeedNoOptionAndSpareWhatWasListedSince(boolean canFence)
+  void weeksOfSalesThatReturnNeedNoOptionOnceFinalizedAndSpareWhatWasListedSince(boolean canFence)
       throws Exception {
     site.canFence = canFence;
     String ledger = loadInTurn(table(0, 100));
@@ -379,14 +383,19 @@ class LoadPlanTest {
     for (int sold = 10; sold <= 50; sold += 10) {
       assertThat(load(table(sold, 100), ledger)).isZero();
     }
-    site.posts.putAll(backup);
+    site.restore(backup);
     assertThat(load(table(1, 2).replace("car", "van"), "--source=other")).isZero();
     String tonight = table(0, 1) + rows(ROW, 50, 100);
+    String[] options = {ledger};
+    if (!canFence) {
+      assertThat(refusalOf(tonight, ledger)).contains("live again", "--max-withdrawals 48");
+      options = new String[] {ledger, "--max-withdrawals=48"};
+    }
     site.writesLeft = 60;
-    assertThat(load(tonight, ledger)).isOne();
+    assertThat(load(tonight, options)).isOne();
     site.writesLeft = Long.MAX_VALUE;
 
-    assertThat(load(tonight, ledger)).as("%s", site.err).isZero();
+    assertThat(load(tonight, options)).as("%s", site.err).isZero();
 
     assertThat(site.posts).hasSize(52).containsKeys("n0", "n1");
     site.reads = 0;
@@ -404,7 +413,7 @@ class LoadPlanTest {
       ledger.commit(new LoadLedger.Shape(Ending.Mark.END_OF_ROW, LastRows.Habit.UNKNOWN));
       ledger.replaceEarlierLoads(0, new Export(site), 1);
     }
-    site.posts.putAll(backup);
+    site.restore(backup);
     assertThat(load(table(2, 4), option)).isZero();
     assertThat(site.posts).containsOnlyKeys("n0", "n2", "n3");
     assertThat(site.err.toString()).contains("the ledger has only its last");
@@ -444,6 +453,9 @@ class LoadPlanTest {
     var backup = Map.copyOf(site.posts);
     assertThat(load(table(1, 2), north)).isZero();
     assertThat(load(table(0, 1), south)).isZero();
+    site.writesLeft = 0;
+    assertThat(load(table(0, 1), south)).isOne();
+    site.writesLeft = Long.MAX_VALUE;
     site.restore(backup);
     assertThat(load(table(0, 1), south)).isZero();
     assertThat(load(table(1, 2), north)).isZero();
@@ -452,9 +464,6 @@ class LoadPlanTest {
   }
 
   @Test
-  @KnownBug(
-      value = "an equal put leaves no trace, so the post seems only to have come back",
-      failsWith = "the confirmed listings")
   void aRestoreLetsNoLedgerWithdrawWhatAnotherWriterHasConfirmed() throws Exception {
     String north = loadInTurn(table(0, 2));
     var backup = Map.copyOf(site.posts);

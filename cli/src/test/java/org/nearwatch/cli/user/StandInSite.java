@@ -10,18 +10,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.client.Receipt;
@@ -39,7 +34,10 @@ final class StandInSite implements Destination {
   final StringWriter out = new StringWriter();
   final StringWriter err = new StringWriter();
   final List<String> sources = new ArrayList<>();
-  final AtomicReference<IntSupplier> duringNextClaim = new AtomicReference<>(() -> 0);
+
+  /** Without one, every claim succeeds. */
+  @Nullable StandInSource gateway;
+
   boolean canFence = true;
   @Nullable Instant lifeEnd;
   Instant time = Instant.now();
@@ -55,15 +53,11 @@ final class StandInSite implements Destination {
   /** Of every post that was ever stored. */
   private final IdentityHashMap<ObjectNode, Long> positions = new IdentityHashMap<>();
 
-  /** Of those that were withdrawn in this era. If one is live, the site has been restored. */
-  private final Set<Long> removed = new HashSet<>();
+  /** Of the first equal puts since the last restore. */
+  private final IdentityHashMap<ObjectNode, Long> renewals = new IdentityHashMap<>();
 
   private long position;
-  private long era;
-  private int loads;
-
-  /** For each source, the number of the latest load that has claimed it. */
-  private final Map<String, Integer> holders = new HashMap<>();
+  private long restoredAt;
 
   /** How often a post has been read. */
   int reads;
@@ -111,6 +105,9 @@ final class StandInSite implements Destination {
           byte[] post = recordOf(fields);
           ObjectNode live = posts.get(id);
           if (live != null && RecordJson.haveSameFields(post, recordOf(live))) {
+            if (canFence && putAt(live) <= restoredAt) {
+              renewals.put(live, ++position);
+            }
             return new Receipt(id, positionOf(live), true, 0, false, lifeEnd);
           }
           posts.put(id, fields);
@@ -127,14 +124,7 @@ final class StandInSite implements Destination {
 
   @Override
   public CompletableFuture<Receipt> withdraw(String id) {
-    return write(
-        () -> {
-          ObjectNode post = posts.remove(id);
-          if (post != null) {
-            removed.add(positionOf(post));
-          }
-          return new Receipt(id, ++position, false, 0, post != null);
-        });
+    return write(() -> new Receipt(id, ++position, false, 0, posts.remove(id) != null));
   }
 
   private synchronized CompletableFuture<Receipt> write(Supplier<Receipt> effect) {
@@ -155,14 +145,18 @@ final class StandInSite implements Destination {
   @Override
   public synchronized Optional<Live> livePost(String id) {
     reads++;
-    return Optional.ofNullable(posts.get(id)).map(post -> new Live(positionOf(post), post));
+    return Optional.ofNullable(posts.get(id)).map(post -> new Live(putAt(post), post));
   }
 
   void restore(Map<String, ObjectNode> backup) {
     posts.clear();
     posts.putAll(backup);
-    removed.clear();
-    era++;
+    renewals.clear();
+    restoredAt = ++position;
+  }
+
+  private long putAt(ObjectNode post) {
+    return renewals.getOrDefault(post, positionOf(post));
   }
 
   private long positionOf(ObjectNode post) {
@@ -171,19 +165,13 @@ final class StandInSite implements Destination {
 
   @Override
   public OptionalLong era() {
-    if (posts.values().stream().anyMatch(post -> removed.contains(positionOf(post)))) {
-      removed.clear();
-      era++;
-    }
-    return canFence ? OptionalLong.of(era) : OptionalLong.empty();
+    return canFence ? OptionalLong.of(restoredAt) : OptionalLong.empty();
   }
 
   @Override
-  public boolean claim(String source) throws IOException {
-    int load = ++loads;
-    var _ = duringNextClaim.getAndSet(() -> 0).getAsInt();
-    if (holders.merge(source, load, Math::max) != load) {
-      throw new IOException("a later load has begun");
+  public boolean claim(String source) throws IOException, InterruptedException {
+    if (gateway != null) {
+      gateway.claim(source);
     }
     sources.add(source);
     return canFence;

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.nearwatch.testkit.KnownBug;
 
 /** Which differences between two exports are edits. An apostrophe stands for a double quote. */
 class UnchangedListingsTest {
@@ -78,6 +77,10 @@ class UnchangedListingsTest {
           1 | area    | 72.50 80.00       | 72.5 80.5
           1 | python  | 3.1 3.9 3.11      | 3.10 3.9 3.11
           1 | python  | 3.10 3.10 3.9     | 3.1 3.10 3.9
+          3 | room    | 2.10 3.10 4.20    | 2.1 3.1 4.2
+          1 | room    | 2.1 2.11 2.12     | 2.10 2.11 2.12
+          6 | room    | 2.10 2.10 2.10 2.10 2.10 2.10 | 2.1 2.1 2.1 2.1 2.1 2.1
+          0 | yta     | 1.10 2.20 3.30 4.40 5.50 6.60 | 1.1 2.2 3.3 4.4 5.5 6.6
           2 | Version | 1.10 2.20         | 1.1 2.2
           1 | km      | 80 120.000        | 80.000 120.000
           1 | price   | 80.000 90         | 80 90
@@ -88,9 +91,6 @@ class UnchangedListingsTest {
   }
 
   @Test
-  @KnownBug(
-      value = "in a file of only the edited rows, one cell passes for a respelled column",
-      failsWith = "[the alerts for an edit]")
   void anEditIsOneThoughTheFileHasNoOtherRow() throws Exception {
     assertThat(alerts(column("python", "3.10"), column("python", "3.1")))
         .as("the alerts for an edit")
