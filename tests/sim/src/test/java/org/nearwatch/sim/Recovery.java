@@ -49,12 +49,9 @@ final class Recovery {
     auditors = cluster.world.node(new Address("auditor", 1)).boot();
   }
 
-  /**
-   * Waits until every gateway calls the cluster healthy, but for clocks that are wrong indeed, and
-   * every copy has its checkpoint.
-   */
+  /** Waits until every gateway calls the cluster healthy, and every copy has its checkpoint. */
   void awaitHealth() {
-    awaitHealthButFor(problem -> isOfAClock(problem) && anyClockIsWrong());
+    awaitHealthButFor(_ -> false);
   }
 
   /** The same, though some problems stay. */
@@ -110,9 +107,17 @@ final class Recovery {
                 .toList());
   }
 
-  /** What is due for removal by the true time goes, unless two clocks are behind. */
+  /** What is due for removal by the true time goes. */
   void checkExpiries() {
-    long behind = Math.min(0, clockOffsets().sorted().toArray()[1]);
+    awaitExpiries(0);
+  }
+
+  /** The same by the second slowest clock, if that is behind. */
+  void checkExpiriesByTheClocks() {
+    awaitExpiries(Math.min(0, clockOffsets().sorted().toArray()[1]));
+  }
+
+  private void awaitExpiries(long behind) {
     List<Listing> due = feed.due(cluster.world.wallMillis() + behind);
     await(
         HEALTHY_MEANS_FRESH,

@@ -107,11 +107,6 @@ final class Simulation {
       calm();
       recovery.awaitTidiness();
     }
-    if (recovery.anyClockIsWrong()) {
-      cluster.all().forEach(node -> cluster.machine(node).setWallClockRight());
-      recovery.awaitHealth();
-      recovery.checkExpiries();
-    }
   }
 
   /** Faults for some seconds, which are undone at the end. */
@@ -151,6 +146,12 @@ final class Simulation {
   void calm() {
     trace.note("calm", feed.end());
     steadyUsers();
+    if (recovery.anyClockIsWrong()) {
+      recovery.awaitHealthButFor(Recovery::isOfAClock);
+      recovery.checkFresh();
+      recovery.checkExpiriesByTheClocks();
+      cluster.all().forEach(node -> cluster.machine(node).setWallClockRight());
+    }
     recovery.awaitHealth();
     trace.note("healthy", feed.end());
     recovery.checkFresh();
