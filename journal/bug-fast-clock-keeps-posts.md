@@ -10,10 +10,9 @@ A tester of the operator's tools showed the same with no fault: listings that we
 
 **Fix.** An equal put sets the time in either direction. The store already took a post's last renewal, and the log already refused one that was read before another. A put that was overtaken must not shorten what the other was promised, so a time moves back only by more than the put has waited, plus the clocks' tolerance.
 
-And a node remembers the last time on which most of all hosts agreed, with at most one dissenter on each side. While half of the hosts that it hears keep that time, it ignores those that are ahead. We had believed that two clocks cannot be judged, and forgot that the node has a steady one too.
+**Tests.** `WrongClocksTest.anEqualPutMendsALifetimeThatFastClocksGave` and `EditorTest.anEqualPutTakesALifetimeThatIsNewOrLower`.
 
-**Tests.** `WrongClocksTest.anEqualPutMendsALifetimeThatFastClocksGave`, `aPostLivesItsTimeThoughAlmostHalfOfTheHostsAreAhead`, which again writes its post after the jump, and `EditorTest.anEqualPutTakesALifetimeThatIsNewOrLower`.
+**Tried, and taken out.** A node remembered the last time on which most hosts agreed, and ignored clocks ahead of it while half of the hosts kept it. On real processes that gave the right lifetime with one host down and one an hour fast.
+But the memory has to follow the hosts, since a steady clock drifts too. A tester let one clock fall behind slowly. It dragged the memory along, the right clock was ignored, and lifetimes of 40 s ended after 11. An early end is worse than a late one.
 
-**Cost.** If most hosts agree on a slow time, lifetimes stay short until over half of those that are up are set right. Before, two sufficed.
-
-**Left.** A gateway that starts during a dispute hears what it would hear if the others were slow. It takes the later time, since an early end cannot be undone (`aGatewayThatStartsWhileClocksAreAheadGivesNoLongerLifetime`, expected to fail). So does one that sees most hosts jump ahead, which looks like slow clocks being set.
+**Left.** A lifetime still counts from the second fastest clock (`soDoesOneThatIsPostedMeanwhile`, expected to fail).

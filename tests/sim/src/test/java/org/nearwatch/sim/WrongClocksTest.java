@@ -105,28 +105,21 @@ class WrongClocksTest {
 
   @Test
   void aPostLivesItsTimeThoughAlmostHalfOfTheHostsAreAhead() {
+    long sentAt = bazaar.world.nowMillis();
+    bazaar.write(Bazaar.lamp(1));
+
     jumpAlmostHalfAhead();
 
-    assertLivesItsTime(1);
-    assertLivesItsTime(2);
+    assertLeavesALifetimeAfter(1, sentAt);
   }
 
   @Test
-  @KnownBug(
-      value =
-          "a gateway that has never heard the hosts agree cannot tell fast clocks from slow ones",
-      failsWith = "[the live versions]")
-  void aGatewayThatStartsWhileClocksAreAheadGivesNoLongerLifetime() {
+  @KnownBug(value = "a lifetime counts from the second fastest clock", failsWith = "its expiry")
+  void soDoesOneThatIsPostedMeanwhile() {
     jumpAlmostHalfAhead();
     bazaar.world.runFor(LIFETIME_MILLIS);
-    cluster.machine(bazaar.gateway).kill();
-    cluster.start(bazaar.gateway);
-    bazaar.await("readiness", () -> cluster.gateway(bazaar.gateway).whyNotReady() == null);
 
-    bazaar.write(Bazaar.lamp(1));
-    bazaar.world.runFor(LIFETIME_MILLIS + 3000);
-
-    assertThat(bazaar.feed.liveAt("1", bazaar.feed.end())).as("the live versions").isEmpty();
+    assertLivesItsTime(1);
   }
 
   private void jumpAlmostHalfAhead() {

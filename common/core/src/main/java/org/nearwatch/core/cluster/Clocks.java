@@ -56,7 +56,11 @@ public record Clocks(List<Reading> readings) {
    */
   public Time bounds(Collection<NodeSpec> cluster) {
     List<Time> votes = votes(nodes -> without(nodes.size() > 2 ? 1 : 0, nodes));
-    long hosts = hosts(cluster);
+    long hosts =
+        Stream.concat(cluster.stream(), readings.stream().map(Reading::node))
+            .map(NodeSpec::host)
+            .distinct()
+            .count();
     long needed = hosts == 1 ? 1 : Math.max(2, Math.ceilDiv(hosts, 2));
     Time time = without(votes.size() > needed ? 1 : 0, votes);
     return votes.size() < needed ? new Time(LONG_AGO, time.latestMillis) : time;
@@ -79,22 +83,6 @@ public record Clocks(List<Reading> readings) {
     return heard.size() > 1 || cluster.stream().allMatch(node -> heard.contains(node.host()))
         ? time()
         : null;
-  }
-
-  /** Whether more than half of all hosts, heard or not, show about this time. */
-  boolean mostHostsShow(long millis, Collection<NodeSpec> cluster) {
-    long showing =
-        votes(Clocks::median).stream()
-            .filter(vote -> Math.abs(vote.latestMillis - millis) <= TOLERANCE_MILLIS)
-            .count();
-    return 2 * showing > hosts(cluster);
-  }
-
-  private long hosts(Collection<NodeSpec> cluster) {
-    return Stream.concat(cluster.stream(), readings.stream().map(Reading::node))
-        .map(NodeSpec::host)
-        .distinct()
-        .count();
   }
 
   /** The names of the nodes whose clocks show such a time. */

@@ -38,12 +38,6 @@ public final class TimeOfDay implements InstantSource {
   private volatile Clocks.@Nullable Time origin;
   private volatile Clocks.@Nullable Time bounds;
 
-  /**
-   * The last time that was beyond dispute, at the steady clock's zero. While half of the hosts that
-   * are heard keep it, those that are ahead of it are known to be wrong.
-   */
-  private long agreed = Clocks.LONG_AGO;
-
   public TimeOfDay(Loop loop) {
     this.loop = loop;
   }
@@ -53,23 +47,9 @@ public final class TimeOfDay implements InstantSource {
     Clocks.Time hosts = clocks.timeOf(cluster);
     if (hosts != null) {
       long now = loop.nowMillis();
-      Clocks.Time outer = clocks.bounds(cluster);
-      long slower = hosts.earliestMillis();
-      boolean isKept = Math.abs(slower - now - agreed) <= Clocks.TOLERANCE_MILLIS;
-      if (isKept || (!outer.isTied() && clocks.mostHostsShow(slower, cluster))) {
-        agreed = slower - now;
-        hosts = withoutFast(hosts, slower);
-        outer = withoutFast(outer, hosts.latestMillis());
-      }
-      bounds = ofBounds.review(outer, now);
+      bounds = ofBounds.review(clocks.bounds(cluster), now);
       origin = ofMost.review(hosts, now);
     }
-  }
-
-  private static Clocks.Time withoutFast(Clocks.Time heard, long right) {
-    return heard.latestMillis() - right > Clocks.TOLERANCE_MILLIS
-        ? new Clocks.Time(Math.min(heard.earliestMillis(), right), right)
-        : heard;
   }
 
   /** Until it is, the node's own clock is all that there is. */
