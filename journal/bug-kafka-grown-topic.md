@@ -1,6 +1,6 @@
 # A replay of a topic that has got more partitions brings listings back
 
-**Found by** a tester of the sink. It is open.
+**Found by** a tester of the sink. It is partly open.
 
 **How it showed.** 200 listings went to a topic of three partitions. It was grown to five, and all were withdrawn. After a rewind, about half were live again.
 
@@ -20,4 +20,11 @@ While the tombstone lasts, timestamps could give an order. These were weighed, a
 | Refuse a replay if the count of partitions has changed | A rewind erases what Kafka keeps for a connector, and a restore what the cluster keeps. The manual asks for both at once |
 | The store keeps a version for each id, withdrawn ones too | Sound, and the way to go. It needs a new format, and a rule for how long a withdrawn id is kept, against the promise to erase it |
 
-**Test.** `NearwatchSinkTaskTest.aReplayOfATopicThatHasGrownBringsNothingBack` is expected to fail.
+**Fix: refuse, on proof from the keys.** We had dropped that because producers hash in different ways. But a task need not assume a hash. It tries three usual ones with every count up to the present, and believes one only if chance would give its fit once in 2^40.
+A record that such a layout placed, and that the present count places elsewhere, fails the task before its poll is written. That needs no stored state, so it outlasts a rewind and a restore. A task reads on while the added partitions are empty, since nothing can have overtaken it.
+
+One partition fits every key. There the sign is that 40 keys are older than the first record of every other partition, one of which must still have its offset 0.
+
+**Tests.** `NearwatchSinkTaskTest.recordsFromBeforeTheirTopicGrewAreRefused`, and the next two. `aReplayOfATopicThatHasGrownBringsNothingBack` has a single key, and is still expected to fail.
+
+**Cost.** A grown topic cannot be replayed without `nearwatch.check.partitions=false`. Nor can one whose producer chose to fill partition 0 first. Each poll looks at the consumer's cached metadata.

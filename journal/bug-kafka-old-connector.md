@@ -37,3 +37,5 @@ That alone would fail sound connectors. A claim looks younger than it is, by its
 
 For that, a claim's retry need now match only in its source.
 The tests are `aConnectorThatStallsFromItsStartYieldsToItsSuccessor` and the next three. **Cost:** none for a record. A date that one worker wrote may be read by another's clock, so two connectors that start within their workers' skew can be taken in the wrong order.
+
+**Left,** as a tester showed. The newest connector is refused if the older one's first claim was held until after it began, or if ages [left out an outage](bug-older-load-wins-by-fast-clock.md) that was longer than the time between their starts. It then writes nothing, and fails until its offsets are reset.

@@ -1,6 +1,7 @@
 package org.nearwatch.kafka;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -48,6 +49,8 @@ public final class NearwatchSinkTask extends SinkTask {
   private final Duration patience;
   private final FailedPoll poll = new FailedPoll();
   private final HeldPoll held = new HeldPoll();
+  private final Map<String, TopicGrowth> topics = new HashMap<>();
+  private boolean checksPartitions;
   private long refusedNanos;
   private @Nullable PartitionOwnership ownership;
   private final List<Future<Void>> deadLetters = new ArrayList<>();
@@ -72,6 +75,7 @@ public final class NearwatchSinkTask extends SinkTask {
   @Override
   public void start(Map<String, String> given) {
     var settings = new SinkSettings(given);
+    checksPartitions = settings.getBoolean(SinkSettings.CHECKS_PARTITIONS);
     fields = settings.postFields();
     client = settings.connect(patience);
     ownership = PartitionOwnership.of(context);
@@ -116,6 +120,9 @@ public final class NearwatchSinkTask extends SinkTask {
     List<SinkRecord> records = poll.begin(given);
     held.begin(records);
     try {
+      if (checksPartitions) {
+        refuseMovedKeys(records);
+      }
       if (held.isHolding()) {
         readOn(records);
       } else {
@@ -135,6 +142,14 @@ public final class NearwatchSinkTask extends SinkTask {
     if (held.isHolding()) {
       pollSoon();
     }
+  }
+
+  private void refuseMovedKeys(List<SinkRecord> records) {
+    records.stream()
+        .collect(groupingBy(SinkRecord::originalTopic))
+        .forEach(
+            (topic, some) ->
+                topics.computeIfAbsent(topic, requireNonNull(ownership)::growthOf).check(some));
   }
 
   private void pollSoon() {

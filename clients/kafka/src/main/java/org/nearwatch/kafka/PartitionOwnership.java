@@ -69,6 +69,10 @@ final class PartitionOwnership {
     return new TopicPartition(record.originalTopic(), record.originalKafkaPartition());
   }
 
+  TopicGrowth growthOf(String topic) {
+    return new TopicGrowth(consumer, topic);
+  }
+
   /** As far as the task has heard. */
   Set<TopicPartition> partitions() {
     return consumer.assignment();

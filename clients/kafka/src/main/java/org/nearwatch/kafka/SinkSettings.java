@@ -14,6 +14,7 @@ import org.nearwatch.client.Nearwatch;
 /** The connector's own settings. */
 final class SinkSettings extends AbstractConfig {
   static final String SOURCE = "nearwatch.source";
+  static final String CHECKS_PARTITIONS = "nearwatch.check.partitions";
   private static final String URLS = "nearwatch.urls";
   private static final String TOKEN = "nearwatch.token";
   private static final String AUTHORITY = "nearwatch.ca";
@@ -81,6 +82,12 @@ final class SinkSettings extends AbstractConfig {
             true,
             Importance.LOW,
             "False if the worker itself has consumer.isolation.level=read_committed.")
+        .define(
+            CHECKS_PARTITIONS,
+            ConfigDef.Type.BOOLEAN,
+            true,
+            Importance.LOW,
+            "False to write records from before their topic was given more partitions.")
         .define(
             TEXT,
             ConfigDef.Type.LIST,

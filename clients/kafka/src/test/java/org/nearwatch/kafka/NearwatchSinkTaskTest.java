@@ -1,6 +1,7 @@
 package org.nearwatch.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.apache.kafka.common.record.TimestampType.CREATE_TIME;
 import static org.apache.kafka.common.record.TimestampType.LOG_APPEND_TIME;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,8 +22,10 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.WakeupException;
 import org.apache.kafka.connect.errors.RetriableException;
@@ -375,9 +378,58 @@ class NearwatchSinkTaskTest {
     assertThat(worker.committed).containsOnly(10L);
   }
 
+  @ParameterizedTest
+  @CsvSource({"JAVA, 3, 5", "JAVA, 2, 4", "LIBRDKAFKA, 6, 12", "SARAMA, 3, 4", "JAVA, 1, 3"})
+  void recordsFromBeforeTheirTopicGrewAreRefused(KeyHash hash, int before, int now) {
+    worker.describe("ads", now, 1);
+    worker.firstRecords.put(new TopicPartition("ads", now - 1), new OffsetAndTimestamp(0, 2000));
+    assertThatThrownBy(() -> task.put(placed(hash, before, "ad")))
+        .isNotInstanceOf(RetriableException.class)
+        .hasMessageContaining(
+            "has %d partitions, but these records were placed among %d", now, before);
+    assertThat(sent).isEmpty();
+
+    settings.put("nearwatch.check.partitions", "false");
+    restart();
+    task.put(placed(hash, before, "ad"));
+    assertThat(sent).hasSize(50);
+  }
+
+  @Test
+  void aTaskThatKeepsUpGoesOnWhileItsTopicGrows() {
+    worker.describe("ads", 4, 1);
+    task.put(placed(KeyHash.JAVA, 4, "before"));
+    worker.describe("ads", 6, 0);
+    task.put(placed(KeyHash.JAVA, 4, "unaware"));
+    worker.describe("ads", 6, 1);
+    task.put(placed(KeyHash.JAVA, 6, "after"));
+    assertThat(sent).hasSize(150);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1000", "70, 2000"})
+  void aProducersOwnPlacingIsNoGrowthNorIsACompaction(long firstOffset, long firstTime) {
+    worker.describe("ads", 2, 100);
+    worker.firstRecords.put(
+        new TopicPartition("ads", 1), new OffsetAndTimestamp(firstOffset, firstTime));
+    task.put(placed(KeyHash.JAVA, 1, "ad"));
+    assertThat(sent).hasSize(50);
+  }
+
+  /** Listings that a producer puts in the first of so many partitions, at the time 1000. */
+  private static List<SinkRecord> placed(KeyHash hash, int count, String prefix) {
+    Object value = Map.of("text", "good");
+    return IntStream.iterate(10, n -> n + 1)
+        .filter(n -> hash.of(KeyHash.bytesOf(prefix + n)) % count == 0)
+        .limit(50)
+        .mapToObj(
+            n -> new SinkRecord("ads", 0, null, prefix + n, null, value, n, 1000L, CREATE_TIME))
+        .toList();
+  }
+
   @Test
   @KnownBug(
-      value = "an id's records in two partitions are written in the order of their arrival",
+      value = "a few keys do not show that their topic has grown",
       failsWith = "[the last write]")
   void aReplayOfATopicThatHasGrownBringsNothingBack() {
     isFinalized = false;

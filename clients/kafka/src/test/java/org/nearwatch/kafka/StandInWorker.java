@@ -9,7 +9,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.WakeupException;
 import org.apache.kafka.common.metrics.PluginMetrics;
@@ -25,6 +27,7 @@ final class StandInWorker implements SinkTaskContext {
   final Map<TopicPartition, OffsetAndMetadata> group = new HashMap<>();
 
   final Map<TopicPartition, Long> rewinds = new HashMap<>();
+  final Map<TopicPartition, OffsetAndTimestamp> firstRecords = new HashMap<>();
   volatile KafkaException commitFailure;
 
   final MockConsumer<byte[], byte[]> consumer =
@@ -45,11 +48,27 @@ final class StandInWorker implements SinkTaskContext {
             Set<TopicPartition> partitions, Duration wait) {
           return group;
         }
+
+        @Override
+        public Map<TopicPartition, OffsetAndTimestamp> offsetsForTimes(
+            Map<TopicPartition, Long> times, Duration wait) {
+          return firstRecords;
+        }
       };
 
   StandInWorker(TopicPartition partition) {
     consumer.assign(Set.of(partition));
     consumer.seek(partition, 10);
+  }
+
+  /** The topic now has so many partitions, which each end at an offset. */
+  void describe(String topic, int count, long end) {
+    List<PartitionInfo> all = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      all.add(new PartitionInfo(topic, i, null, null, null));
+      consumer.updateEndOffsets(Map.of(new TopicPartition(topic, i), end));
+    }
+    consumer.updatePartitions(topic, all);
   }
 
   @Override

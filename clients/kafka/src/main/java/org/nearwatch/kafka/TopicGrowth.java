@@ -1,0 +1,155 @@
+package org.nearwatch.kafka;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.WakeupException;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.errors.RetriableException;
+import org.apache.kafka.connect.sink.SinkRecord;
+
+/**
+ * Refuses records from before one topic was given more partitions. Their keys have moved, so a
+ * later record of one may have been written already. Kafka keeps no history of the count, but a
+ * partition's keys show it. See journal/bug-kafka-grown-topic.md.
+ */
+final class TopicGrowth {
+  private static final Duration WAIT = Duration.ofSeconds(15);
+
+  /** A sign counts if chance gives it once in two to this power. Each key brings at least one. */
+  private static final int PROOF_BITS = 40;
+
+  /** A way in which producers have placed keys. */
+  private record Layout(KeyHash hash, int count) {
+    boolean puts(byte[] key, int partition) {
+      return hash.of(key) % count == partition;
+    }
+  }
+
+  /** The first keys that the task has read in a partition, and the layouts that put all there. */
+  private record Sample(Set<ByteBuffer> keys, List<Layout> fits) {}
+
+  private final Consumer<?, ?> consumer;
+  private final String topic;
+  private final Map<Integer, Sample> samples = new HashMap<>();
+  private final Set<Layout> proven = new HashSet<>();
+
+  /**
+   * The time of the last sampled key of partition 0, if no layout fits and that is yet to be
+   * judged.
+   */
+  private long unexplainedAt = -1;
+
+  TopicGrowth(Consumer<?, ?> consumer, String topic) {
+    this.consumer = consumer;
+    this.topic = topic;
+  }
+
+  /** For a poll's records of this topic, before any is written. */
+  void check(Collection<SinkRecord> poll) {
+    List<SinkRecord> keyed = poll.stream().filter(record -> record.key() != null).toList();
+    int count;
+    int former;
+    try {
+      count = consumer.partitionsFor(topic, WAIT).size();
+      keyed.forEach(record -> sample(record, count));
+      former = formerCount(keyed, count);
+    } catch (KafkaException e) {
+      if (e instanceof WakeupException) {
+        // It was meant for Connect's own loop.
+        consumer.wakeup();
+      }
+      throw new RetriableException("Kafka has not described the partitions of " + topic, e);
+    }
+    if (former < count) {
+      throw new ConnectException(
+          "%s has %d partitions, but these records were placed among %d, so they could undo later ones and bring withdrawn listings back; send the live listings to a new topic and read that, or set %s=false to take the risk"
+              .formatted(topic, count, former, SinkSettings.CHECKS_PARTITIONS));
+    }
+  }
+
+  private void sample(SinkRecord record, int count) {
+    int partition = record.originalKafkaPartition();
+    Sample sample = samples.computeIfAbsent(partition, unused -> emptySample(count));
+    if (sample.keys().size() == PROOF_BITS) {
+      return;
+    }
+    byte[] key = KeyHash.bytesOf(record.key());
+    sample.keys().add(ByteBuffer.wrap(key));
+    sample.fits().removeIf(layout -> !layout.puts(key, partition));
+    if (sample.fits().isEmpty()) {
+      // A broker gives a whole batch one time, so some partition's batch is always the first.
+      if (partition == 0
+          && sample.keys().size() == PROOF_BITS
+          && record.timestamp() != null
+          && record.timestampType() == TimestampType.CREATE_TIME) {
+        unexplainedAt = record.timestamp();
+      }
+    } else if (Math.pow(sample.fits().get(0).count(), sample.keys().size())
+        >= Math.pow(2, PROOF_BITS)) {
+      // A count's divisors may fit too, so only the greatest is believed.
+      sample.fits().subList(1, sample.fits().size()).clear();
+      proven.addAll(sample.fits());
+    }
+  }
+
+  private static Sample emptySample(int most) {
+    List<Layout> all = new ArrayList<>();
+    for (int count = most; count > 1; count--) {
+      for (KeyHash hash : KeyHash.values()) {
+        all.add(new Layout(hash, count));
+      }
+    }
+    return new Sample(new HashSet<>(), all);
+  }
+
+  /**
+   * The present count, unless a record has moved. None has while the added partitions are unused.
+   */
+  private int formerCount(List<SinkRecord> records, int count) {
+    for (Layout old : proven) {
+      if (old.count() < count
+          && records.stream().anyMatch(record -> hasMoved(record, old, count))
+          && consumer.endOffsets(partitions(old.count(), count), WAIT).values().stream()
+              .anyMatch(end -> end > 0)) {
+        return old.count();
+      }
+    }
+    boolean wasAlone = unexplainedAt >= 0 && count > 1 && othersBeganAfter(unexplainedAt, count);
+    unexplainedAt = -1;
+    return wasAlone ? 1 : count;
+  }
+
+  private static boolean hasMoved(SinkRecord record, Layout old, int count) {
+    byte[] key = KeyHash.bytesOf(record.key());
+    int partition = record.originalKafkaPartition();
+    return old.puts(key, partition) && !new Layout(old.hash(), count).puts(key, partition);
+  }
+
+  /** One partition takes every key, so it shows only in this. Compaction can feign a late start. */
+  private boolean othersBeganAfter(long timestamp, int count) {
+    Map<TopicPartition, Long> since = new HashMap<>();
+    partitions(1, count).forEach(each -> since.put(each, 0L));
+    List<OffsetAndTimestamp> firsts =
+        consumer.offsetsForTimes(since, WAIT).values().stream().filter(Objects::nonNull).toList();
+    return firsts.stream().allMatch(first -> first.timestamp() > timestamp)
+        && firsts.stream().anyMatch(first -> first.offset() == 0);
+  }
+
+  private List<TopicPartition> partitions(int from, int to) {
+    return IntStream.range(from, to).mapToObj(each -> new TopicPartition(topic, each)).toList();
+  }
+}
