@@ -95,6 +95,7 @@ enum Endpoint {
       return null;
     }
     String variable = path.substring(prefix.length(), end);
-    return variable.indexOf('/') < 0 ? variable : null;
+    // A proxy may decode an id's slashes. Writes can go in a batch, but a read has only this way.
+    return (this == LIVE_POST || variable.indexOf('/') < 0) ? variable : null;
   }
 }
