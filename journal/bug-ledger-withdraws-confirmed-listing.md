@@ -12,9 +12,9 @@
 |---|---|
 | Mend the ledger's positions | It does nothing for the sink, a plain `PUT` or a load without a ledger |
 | Store an equal post anew after a leap | Every listing would alert again after a restore |
-| Refuse the load until the user allows it | Kept only for a cluster that is not finalized, which has no renewals |
+| Refuse the load until the user allows it | Kept only for a cluster that was not finalized at its leap, and so had no renewals. We first asked only whether it is now, and a tester finalized between two loads |
 | **Leave a renewal** | Kept. It covers every writer, and alerts nobody |
 
-**Tests.** `LoadPlanTest.aRestoreLetsNoLedgerWithdrawWhatAnotherWriterHasConfirmed` and the one before it show the load's part. `EqualPutsTest` shows the cluster's.
+**Tests.** `LoadPlanTest.aRestoreLetsNoLedgerWithdrawWhatAnotherWriterHasConfirmed` and the one before it show the load's part. `EditorTest.onlyTheFirstEqualPutAfterALeapLeavesATrace` shows the cluster's.
 
 **Cost.** The first load after a restore takes two positions for each unchanged row, and by the layout 81 bytes on each copy's disk. Nothing was timed.

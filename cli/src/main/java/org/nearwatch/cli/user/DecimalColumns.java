@@ -2,13 +2,16 @@ package org.nearwatch.cli.user;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
@@ -41,6 +44,11 @@ final class DecimalColumns {
 
   /** Of one column. A tenth of all numbers end in a zero. */
   private static final int SAMPLES = 256;
+
+  /** So that the samples come from all over the file, whose first rows may all be new. */
+  private static final Comparator<String> SHUFFLED =
+      Comparator.<String>comparingInt(each -> HashCommon.murmurHash3(each.hashCode()))
+          .thenComparing(each -> each);
 
   private static final int ALL_SAMPLES = 100_000;
 
@@ -79,7 +87,7 @@ final class DecimalColumns {
   private final Map<String, Style> styles = new HashMap<>();
 
   /** For each column, some of its different numbers, each with the id of a row that has it. */
-  private final Map<String, Map<String, String>> samples = new HashMap<>();
+  private final Map<String, TreeMap<String, String>> samples = new HashMap<>();
 
   private final Map<String, Boolean> respelled = new HashMap<>();
   private final LivePosts live;
@@ -96,9 +104,11 @@ final class DecimalColumns {
         (name, number) -> {
           if (styles.size() < MOST_COLUMNS || styles.containsKey(name)) {
             styles.merge(name, Style.of(number), Style::and);
-            Map<String, String> some = samples.computeIfAbsent(name, _ -> new HashMap<>());
-            if (some.size() < SAMPLES && sampled < ALL_SAMPLES) {
-              sampled += some.putIfAbsent(number.group(), id) == null ? 1 : 0;
+            var some = samples.computeIfAbsent(name, _ -> new TreeMap<>(SHUFFLED));
+            sampled += some.putIfAbsent(number.group(), id) == null ? 1 : 0;
+            if (some.size() > SAMPLES || sampled > ALL_SAMPLES) {
+              some.pollLastEntry();
+              sampled--;
             }
           }
         });
@@ -146,12 +156,13 @@ final class DecimalColumns {
     } else if (!mayBeThousands && AttributeColumns.isPrice(name)) {
       return true;
     }
+    boolean mayLoseThousands = THOUSANDS.matcher(before).matches() && valueOf(now).scale() == 0;
     Style style = styles.get(name);
     return style != null
         && style.isOfAProgram()
         && !CODE.matcher(name).matches()
         && (AttributeColumns.isPrice(name)
-            || MEASURE.matcher(name).matches()
+            || (MEASURE.matcher(name).matches() && !mayLoseThousands)
             || respelled.computeIfAbsent(name, this::hasManyRespelled));
   }
 
@@ -159,7 +170,7 @@ final class DecimalColumns {
   private boolean hasManyRespelled(String name) {
     List<CompletableFuture<Boolean>> answers = new ArrayList<>();
     try {
-      for (var sample : samples.getOrDefault(name, Map.of()).entrySet()) {
+      for (var sample : samples.getOrDefault(name, new TreeMap<>()).entrySet()) {
         answers.add(
             live.lookUp(sample.getValue())
                 .thenApply(

@@ -21,6 +21,7 @@ import org.nearwatch.client.Match;
 import org.nearwatch.client.Nearwatch;
 import org.nearwatch.client.NearwatchException;
 import org.nearwatch.client.Receipt;
+import org.nearwatch.feed.SourceClaim;
 import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.Keeping;
 import org.nearwatch.gateway.Problem;
@@ -55,6 +56,11 @@ interface Destination {
    * the {@link #claim} can tell.
    */
   OptionalLong era() throws InterruptedException;
+
+  /** Whether every first equal put of this {@link #era} has left a trace. */
+  default boolean hasNotedEqualPuts() throws InterruptedException {
+    return false;
+  }
 
   final class Cluster implements Destination {
     private final Nearwatch client;
@@ -92,7 +98,17 @@ interface Destination {
     public OptionalLong era() throws InterruptedException {
       return claim == null || !claim.isEnforced()
           ? OptionalLong.empty()
-          : OptionalLong.of(client.call("GET", "/v1/sources/load:none").required("epoch").asLong());
+          : OptionalLong.of(unclaimed("epoch"));
+    }
+
+    /** The log dates a leap only if it was finalized by then, as renewals need. */
+    @Override
+    public boolean hasNotedEqualPuts() throws InterruptedException {
+      return era().isPresent() && unclaimed("age_ms") < SourceClaim.MOST_AGE_MILLIS;
+    }
+
+    private long unclaimed(String field) throws InterruptedException {
+      return client.call("GET", "/v1/sources/load:none").required(field).asLong();
     }
 
     @Override

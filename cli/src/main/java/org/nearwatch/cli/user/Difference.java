@@ -83,10 +83,13 @@ final class Difference {
     }
   }
 
-  /** A text that has only lost its plain form. The way back is an edit, since it mends filters. */
+  /**
+   * A text that has only lost its plain form. The way back is an edit, since it mends filters. So
+   * is 2.0 for 2, which may be an engine or a version.
+   */
   private static boolean isSpoiled(JsonNode now, JsonNode before) {
     return now.isTextual()
-        && plain(now.asText()).replaceFirst("^(\\d+)\\.0$", "$1").equals(before.textValue());
+        && plain(now.asText()).replaceFirst("^(\\d{3,})\\.0$", "$1").equals(before.textValue());
   }
 
   private boolean isSameData(String name, JsonNode one, JsonNode other) {

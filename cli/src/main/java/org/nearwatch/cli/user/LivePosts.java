@@ -26,6 +26,11 @@ final class LivePosts {
     return !(destination instanceof Destination.DryRun);
   }
 
+  /** Whether a post's position moves with the first equal put after a restore. */
+  boolean showEqualPuts() throws InterruptedException {
+    return destination.hasNotedEqualPuts();
+  }
+
   /** It waits while too many are being read. */
   CompletableFuture<Optional<Destination.Live>> lookUp(String id) throws InterruptedException {
     room.acquire();

@@ -285,8 +285,8 @@ final class LoadPlan implements Rows.Sink {
 
   /**
    * Adds the listings that were withdrawn in another era, and are live again. They count toward no
-   * limit, since a load has judged them. One that was put since is somebody else's, but only a
-   * cluster that has eras notes an equal put.
+   * limit, since a load has judged them. One that was put since is somebody else's, if the cluster
+   * can tell.
    */
   private void addReturned(LoadLedger from, long now, long withdrawals)
       throws IOException, InterruptedException {
@@ -314,11 +314,11 @@ final class LoadPlan implements Rows.Sink {
     List<String> back = returned.found().stream().filter(leaving::add).toList();
     back.forEach(id -> gone.add(new Gone(0, id)));
     long all = withdrawals + back.size();
-    if (now == LoadLedger.NO_ERA
-        && !back.isEmpty()
+    if (!back.isEmpty()
+        && !live.showEqualPuts()
         && (options.mostWithdrawals == null || options.mostWithdrawals < all)) {
       doubts.add(
-          "%,d listings that were sold are live again, and until its upgrade is finalized the cluster cannot tell whether another writer has put them"
+          "%,d listings that were sold are live again, and the cluster cannot tell whether another writer has put them, since its upgrade was not finalized when they came back"
               .formatted(back.size()),
           "--max-withdrawals " + all);
     }

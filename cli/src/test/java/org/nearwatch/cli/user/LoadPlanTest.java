@@ -389,6 +389,7 @@ class LoadPlanTest {
     String[] options = {ledger};
     if (!canFence) {
       assertThat(refusalOf(tonight, ledger)).contains("live again", "--max-withdrawals 48");
+      assertThat(refusalOf(tonight, ledger, "--max-withdrawals=47")).contains("live again");
       options = new String[] {ledger, "--max-withdrawals=48"};
     }
     site.writesLeft = 60;
@@ -472,6 +473,18 @@ class LoadPlanTest {
     assertThat(load(table(0, 1))).isZero();
     assertThat(load(table(1, 2), north)).isZero();
     assertThat(site.posts).as("the confirmed listings").containsOnlyKeys("n0", "n1");
+  }
+
+  @Test
+  void aFinalizeAfterARestoreDoesNotShowWhatWasPutBeforeIt() throws Exception {
+    site.canFence = false;
+    String north = loadInTurn(table(0, 2));
+    var backup = Map.copyOf(site.posts);
+    assertThat(load(table(1, 2), north)).isZero();
+    site.restore(backup);
+    assertThat(load(table(0, 1))).isZero();
+    site.canFence = true;
+    assertThat(refusalOf(table(1, 2), north)).contains("live again");
   }
 
   @Test

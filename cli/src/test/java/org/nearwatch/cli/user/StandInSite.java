@@ -58,6 +58,7 @@ final class StandInSite implements Destination {
 
   private long position;
   private long restoredAt;
+  private boolean couldFence;
 
   /** How often a post has been read. */
   int reads;
@@ -153,6 +154,12 @@ final class StandInSite implements Destination {
     posts.putAll(backup);
     renewals.clear();
     restoredAt = ++position;
+    couldFence = canFence;
+  }
+
+  @Override
+  public boolean hasNotedEqualPuts() {
+    return couldFence;
   }
 
   private long putAt(ObjectNode post) {

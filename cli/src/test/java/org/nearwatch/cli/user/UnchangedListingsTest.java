@@ -41,6 +41,7 @@ class UnchangedListingsTest {
           0 | 'specs':'{\\'w\\':1,\\'h\\':2}'      | 'specs':'{\\'h\\':2,\\'w\\':1}'
           0 | 'attributes':{'zip':'10115','a':'ë'} | 'attributes':{'zip':'10115.0','a':'e\\u0308'}
           1 | 'attributes':{'zip':'10115.0'}       | 'attributes':{'zip':'10115'}
+          1 | 'attributes':{'engine':'2'}          | 'attributes':{'engine':'2.0'}
           1 | 'version':'1.1'                      | 'version':'1.10'
           1 | 'zip':'1067'                         | 'zip':'01067'
           1 | 'km':'80'                            | 'km':'80.000'
@@ -81,6 +82,7 @@ class UnchangedListingsTest {
           1 | room    | 2.1 2.11 2.12     | 2.10 2.11 2.12
           6 | room    | 2.10 2.10 2.10 2.10 2.10 2.10 | 2.1 2.1 2.1 2.1 2.1 2.1
           0 | yta     | 1.10 2.20 3.30 4.40 5.50 6.60 | 1.1 2.2 3.3 4.4 5.5 6.6
+          1 | distance | 120,000          | 120
           2 | Version | 1.10 2.20         | 1.1 2.2
           1 | km      | 80 120.000        | 80.000 120.000
           1 | price   | 80.000 90         | 80 90

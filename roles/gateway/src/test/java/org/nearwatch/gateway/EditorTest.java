@@ -50,6 +50,7 @@ class EditorTest {
   private final WriteParser parser =
       new WriteParser(new SplittableRandom(1), () -> new Seal(new byte[32]), () -> Keeping.STORE);
   private final Map<Long, byte[]> live = new TreeMap<>();
+  private final Map<Long, Long> renewals = new TreeMap<>();
   private long end;
   private int mostLive;
   private Plan plan = Plan.EMPTY;
@@ -67,6 +68,7 @@ class EditorTest {
                 } else if (Records.kind(data, at) == Records.REMOVE) {
                   assertThat(live.remove(Removal.post(data, at))).isNotNull();
                 } else if (Renewal.is(data, at, length)) {
+                  renewals.put(Renewal.post(data, at), position);
                   live.compute(
                       Renewal.post(data, at),
                       (_, post) -> PostFacts.expiring(post, Renewal.expiresAtMillis(data, at)));
@@ -138,6 +140,23 @@ class EditorTest {
     lifeEndMillis = 0;
     assertThat(gateway.run(put("a", "one"))).containsExactly(receipt.formatted(""));
     assertThat(PostFacts.expiresAtMillis(live.get(3L), 0)).isEqualTo(PostFacts.NEVER);
+  }
+
+  @Test
+  void onlyTheFirstEqualPutAfterALeapLeavesATrace() {
+    raiseLevel();
+    new Gateway(1).run(put("a", "one"), put("a", "one"));
+    assertThat(renewals).isEmpty();
+    log.consensus().leap();
+    log.awaitReady();
+    var gateway = new Gateway(2);
+
+    gateway.run(put("a", "one"));
+    long renewal = end - 1;
+    gateway.run(put("a", "one"));
+
+    assertThat(renewals).isEqualTo(Map.of(3L, renewal));
+    assertThat(live).containsOnlyKeys(3L);
   }
 
   @Test
@@ -419,7 +438,10 @@ class EditorTest {
     private List<Stored> postsOf(byte[] id) {
       return live.entrySet().stream()
           .filter(each -> Arrays.equals(Records.id(each.getValue(), 0, each.getValue().length), id))
-          .map(each -> new Stored(each.getKey(), each.getValue()))
+          .map(
+              each ->
+                  new Stored(
+                      each.getKey(), each.getValue(), renewals.getOrDefault(each.getKey(), 0L)))
           .toList();
     }
 
