@@ -26,3 +26,5 @@ To keep the five for a night is also a wrong answer, and a far more frequent one
 **Tests.** `LoadPlanTest.anExportThatGrowsAtItsEndShowsTheLossOfOneOldRow` and `newRowsAtTheTopExcuseLastOnesOnlyIfTheExportShedsThem`. `aTableThatHasLostItsLastFewRowsWithdrawsNone` is the second Tuesday, and is expected to fail.
 
 **Cost.** After a night with over five new rows, a night with none on which the newest listing is sold needs `--rows` or `--max-withdrawals`. So does the first night on which an export sheds its oldest rows.
+
+**Looked at again,** for a default that never withdraws on doubt. To hold the last rows for one more night keeps a dealer's sold car live for a day, each time that it is the last in the file. To refuse stops the whole load as often. Both trade a rare wrong answer, which the next load mends, for a frequent one, so nothing was changed.

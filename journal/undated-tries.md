@@ -34,3 +34,5 @@ alike from there on, and "every post and subscribe" is the easier rule to follow
 The store knows the live ids, so it was asked whether that escapes the proof. It does not: a post may have been withdrawn and erased, and then nothing may be left of its id. It narrows the harm.
 A late `POST` now [takes its live twin's place](bug-post-shows-both-versions.md), so no result has both, though it alerts again. One that follows a withdrawal or an edit still undoes that.
 Answering 428 to every undated `POST` with an `id`, as to a keyed `PUT`, would stop every program that follows the first example of any release. `require_seen` does that for those who want it.
+
+**Looked at again,** for the part that the store can see. It could answer a `POST` that equals its live twin as a duplicate. That spares one alert, and none of the losses: after an edit or a withdrawal, the late try is byte for byte a seller who lists the old version again. It would also stop a deliberate repeat from alerting, so nothing was changed.

@@ -30,6 +30,7 @@ import org.nearwatch.feed.SourceId;
 import org.nearwatch.feed.Write;
 import org.nearwatch.feed.WriteFence;
 import org.nearwatch.feed.WriteProtocol;
+import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimWorld;
 
 /** A writer that was replaced cannot write. */
@@ -121,6 +122,23 @@ class FencesTest {
     long age = lookAt("a").ageMillis();
     // Only a time of day could tell how long no node ran.
     assertThat(age).isBetween(hour + 5000, hour + world.nowMillis() - claimedAt - 60_000);
+    world.runFor(10_000);
+    assertThat(lookAt("a").ageMillis() - age).isBetween(10_000L, 11_000L);
+  }
+
+  @Test
+  @KnownBug(
+      value =
+          "ages leave out an outage of all nodes, so a newer job that waited through it gives up",
+      failsWith = "[the age after the outage]")
+  void aJobAgesWhileAllNodesAreDown() {
+    raiseLevel();
+    claim("a");
+    log.addresses().forEach(each -> world.node(each).cutPower());
+    world.runFor(60_000);
+    log.specs().forEach(log::start);
+    log.awaitReady();
+    assertThat(lookAt("a").ageMillis()).as("the age after the outage").isGreaterThan(60_000);
   }
 
   @Test

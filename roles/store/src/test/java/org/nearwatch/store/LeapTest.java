@@ -54,19 +54,29 @@ class LeapTest {
     checkEachAndGoOn(rig);
   }
 
-  @Test
-  void eachShardHasItsOwnFurthestCopy() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void eachShardHasItsOwnFurthestCopy(boolean isSpareDamagedToo) {
     Rig rig = Rig.trimmed("a", "b");
     Rig.LogImage behind = rig.imageOfLog();
     rig.churn(60);
     rig.world.runFor(5000);
     rig.stores.keySet().forEach(store -> rig.machine(store).kill());
-    rig.machine("s0").disk().flipBit("shard-0", 20, 1);
+    SimDisk disk = rig.machine("s0").disk();
+    disk.flipBit("shard-0", 20, 1);
+    if (isSpareDamagedToo) {
+      disk.flipBit("shard-0", (int) disk.open("shard-0").size() - 1, 1);
+    }
     rig.machine("s1").disk().delete("shard-1");
     rig.stores.keySet().forEach(rig::start);
 
     rig.forceRecoveryFrom(behind);
 
+    if (isSpareDamagedToo) {
+      // Nothing tells how far that copy had come, so only the operator may end it.
+      rig.awaitProblem("s0: it keeps its copy of shard 0");
+      rig.giveUpCopies("s0", 0);
+    }
     checkEachAndGoOn(rig);
   }
 
@@ -141,8 +151,9 @@ class LeapTest {
     checkEachAndGoOn(rig);
   }
 
-  @Test
-  void aCopyThatWasPassedOverDoesNotWinTheNextRecovery() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyThatWasPassedOverDoesNotWinTheNextRecovery(boolean awaitsAnAnswer) {
     Rig rig = Rig.trimmed("a", "b");
     Rig.LogImage behind = rig.imageOfLog();
     Map<Long, Truth.Draft> chosen = leaveBehind(rig, "s0");
@@ -160,7 +171,9 @@ class LeapTest {
     rig.world.runFor(10_000);
     assertThat(rig.figure("s0", "copies_fetched_total")).isZero();
     rig.awaitProblem("s1: it keeps its copy");
-    rig.await("an answer", rig::answers);
+    if (awaitsAnAnswer) {
+      rig.await("an answer", rig::answers);
+    }
 
     rig.giveUpCopies("s1", 0, 1, 2, 3);
     checkEachAndGoOn(rig);

@@ -60,8 +60,8 @@ class SourcesApiTest {
     assertThat(claim("{\"key\":\"k\"," + since).expect(200).json())
         .hasToString("{\"source\":\"load\",\"epoch\":" + epoch + ",\"duplicate\":true}");
     assertThat(claim("{" + since).expect(409).body()).contains("\"fenced\":true");
-    assertThat(claim("{\"key\":\"k\",\"since\":0,\"age_ms\":9}").expect(200).json().get("epoch"))
-        .isEqualTo(epoch);
+    assertThat(claim("{\"key\":\"k\",\"since\":0,\"age_ms\":9}").expect(200).json())
+        .hasToString("{\"source\":\"load\",\"epoch\":" + epoch + ",\"duplicate\":true}");
     assertThat(client.post("/v1/sources/other/claim", "{\"key\":\"k\"}").expect(409).body())
         .doesNotContain("fenced");
     assertThat(client.get("/v1/sources/load").json().get("epoch")).isEqualTo(epoch);
