@@ -30,6 +30,15 @@ record MachineShares(List<Role> sharers, long memoryMib, int cores) {
   }
 
   /**
+   * With over five nodes to a core, the optimizing compilers are not done for many minutes, and
+   * results are late meanwhile. These roles have much code and no hot spot, so they gain least. See
+   * journal/bug-spellings-swamp-the-store.md.
+   */
+  boolean forgoesOptimizing(Role role) {
+    return sharers.size() > 5 * cores && (role == Role.LOG || role == Role.PLANNER);
+  }
+
+  /**
    * In the proportion of what each needs for 40 million subscriptions on eight machines: 2.5 GB for
    * a matcher, 2 for a router's table or a gateway's watches, and 1.5 for the log's retry window.
    */

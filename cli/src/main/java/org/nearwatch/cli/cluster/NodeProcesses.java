@@ -83,6 +83,9 @@ final class NodeProcesses {
       }
       command.add("-D" + ProcessFigures.MACHINE_CORES + "=" + cores);
       command.add("-XX:ActiveProcessorCount=" + shares.cores(role));
+      if (shares.forgoesOptimizing(role)) {
+        command.add("-XX:TieredStopAtLevel=1");
+      }
     } else {
       command.add("-XX:MaxRAMPercentage=65");
     }

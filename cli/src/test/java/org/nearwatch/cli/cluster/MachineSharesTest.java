@@ -26,6 +26,15 @@ class MachineSharesTest {
   }
 
   @Test
+  void logNodesForgoOptimizingOnlyOnAnOvercrowdedMachine() {
+    var roles = new ArrayList<>(Collections.nCopies(15, MATCHER));
+    roles.add(LOG);
+    assertThat(new MachineShares(roles, 16 << 10, 3).forgoesOptimizing(LOG)).isTrue();
+    assertThat(new MachineShares(roles, 16 << 10, 3).forgoesOptimizing(MATCHER)).isFalse();
+    assertThat(new MachineShares(roles, 16 << 10, 4).forgoesOptimizing(LOG)).isFalse();
+  }
+
+  @Test
   void theGatewaysOfALargeMachineCountOnAThirdOfItOrWithAStoreOnHalf() {
     var roles = new ArrayList<>(Collections.nCopies(15, MATCHER));
     roles.addAll(List.of(GATEWAY, GATEWAY));
