@@ -1,7 +1,9 @@
 package org.nearwatch.sim;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import org.nearwatch.core.cluster.NodeSpec;
@@ -146,7 +148,9 @@ final class Simulation {
   void calm() {
     trace.note("calm", feed.end());
     steadyUsers();
+    Map<NodeSpec, Long> offsets = new LinkedHashMap<>();
     if (recovery.anyClockIsWrong()) {
+      cluster.all().forEach(node -> offsets.put(node, cluster.machine(node).clockOffsetMillis()));
       recovery.awaitHealthButFor(Recovery::isOfAClock);
       recovery.checkFresh();
       recovery.checkExpiriesByTheClocks();
@@ -157,5 +161,8 @@ final class Simulation {
     recovery.checkFresh();
     recovery.checkExpiries();
     recovery.auditLogs();
+    // Later storms and disasters must meet the wrong clocks too.
+    offsets.values().removeIf(millis -> millis == 0);
+    offsets.forEach((node, millis) -> cluster.machine(node).jumpWallClock(millis));
   }
 }
