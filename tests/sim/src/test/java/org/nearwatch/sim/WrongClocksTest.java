@@ -14,6 +14,7 @@ import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.Problem;
+import org.nearwatch.storage.Stored;
 import org.nearwatch.testkit.KnownBug;
 
 /** No one host's clock removes a post or keeps it, and a wrong one is named. */
@@ -195,12 +196,15 @@ class WrongClocksTest {
     bazaar.write(put);
     bazaar.world.runFor(LIFETIME_MILLIS * 3 / 4);
 
-    bazaar.write(put);
+    long note = bazaar.write(put);
+    List<Object> read = new ArrayList<>();
+    cluster.call(bazaar.gateway, node -> node.livePost(id, note, read::add, read::add));
     bazaar.world.runFor(LIFETIME_MILLIS / 2);
 
     assertThat(bazaar.feed.liveAt("1", bazaar.feed.end()))
         .as("the post that was put again")
         .hasSize(1);
+    assertThat(((Stored) read.getFirst()).renewedAt()).isEqualTo(note - 1);
   }
 
   @Test
