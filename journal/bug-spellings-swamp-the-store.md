@@ -38,7 +38,7 @@ Mean processor time of 500 of the checker's questions in 20,000 of its posts, wi
 ## The rest is a crowded machine
 
 The test runs 17 nodes on two or three cores. Five log nodes took a third of the processor time, and all compilers together a quarter. So where `up` starts over five nodes to a core, log nodes and planners now use only the quick compiler.
-In one pair of runs that took the log nodes from 0.70 to 0.43 of a core. The same for store nodes nearly doubled the time of a search, and was dropped. What this adds to the test's margin is not known, since the machine's other load varied more.
+In one pair of runs that took the log nodes from 0.70 to 0.43 of a core. The same for store nodes nearly doubled the time of a search, and was dropped. Only the last run of each of the last two rows below ran side by side, and the machine's other load varied much.
 
 Seconds until the cluster was healthy, before the loss and after the return. The test allows 180 for each. All runs had the tag `qa1b2c3d4`, the worst of six tried, on a virtual machine whose other cores were busy.
 
@@ -46,7 +46,9 @@ Seconds until the cluster was healthy, before the loss and after the return. The
 |---|---|---|
 | Before | failed the first wait | not run; with two cheaper tags it failed one wait or the other |
 | The cheaper search alone | 91 and 116 | failed the first wait |
-| And the four rules | 43 and 80 | failed the first wait |
-| And the quick compiler | 30 and 34; 25 and 38; 61 and 83 | failed the first wait |
+| And the four rules | 43 and 80; 85 and 112 | failed the first wait |
+| And the quick compiler | 30 and 34; 25 and 38; 61 and 83; 42 and 84 | failed the first wait |
+
+`ZonesIT` passed once on two cores with that tag, in 619 s.
 
 **Left.** On two busy cores a write takes 0.5 to 1 s to come back in the feed, and a refill needs two. So some result has nearly always waited for over a second, and the cluster rightly says that it is not healthy.
