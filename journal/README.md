@@ -266,6 +266,7 @@ The rest is by subject: [the whole system](#the-whole-system),
 - [simulated-recoveries](simulated-recoveries.md): Restores and forced recoveries in the simulation.
 - [loosened-checks](loosened-checks.md): Checks that had been loosened, and failures that had no cause.
 - [progress-after-a-post-came-and-went](progress-after-a-post-came-and-went.md): A checker still assumed that a result never returns.
+- [changes-test-missed-merges](changes-test-missed-merges.md): A test waited for a merge that had left the list of events.
 - [late-feed-guard](late-feed-guard.md): A test that demanded lateness at one instant.
 
 ## Measuring

@@ -24,7 +24,7 @@ A valve never opens to less than its trickle, and is given its reserve.
 | Excuse whoever writes at its usual rate | Not built. A new cluster or gateway knows no usual rate, and a flood that grows slowly has one |
 | Undo the 3 s | Not built. It keeps reads from timing out when the routers' network is full, which takes far more writes |
 
-**Tests.** `RestartSharesTest`, and `LateFeedTest` without its known bug.
+**Tests.** `RestartSharesTest`, and `LateFeedTest` without its known bug. `RollingRestartIT` then passed four runs of four on two cores, three of them on a draft of the fix, and no request ran out of time.
 
 **Cost.** Not timed: only requests that already wait are affected. Under 10,000 late writes that no bill shows can again make results 10 s late, where it was 3. A keyless flood that is just over capacity when a restart causes a lag can keep that lag up for the five minutes.
 

@@ -49,13 +49,14 @@ class ChangesIT {
     return Promises.judge(history, List.of(Promises.ALL_CHANGES_MISS_NOTHING)).getFirst();
   }
 
+  /** The planners run throughout. Their counts last, where the list of events drops old ones. */
   private static void awaitEvent(Cluster cluster, String action) throws Exception {
     JsonNode _ =
         cluster.awaitStatus(
             "a " + action,
             status ->
-                status.path("events").findValuesAsText("action").stream()
-                    .anyMatch(each -> each.startsWith(action)));
+                status.path("nodes").findValues(action + "s_total").stream()
+                    .anyMatch(count -> count.asLong() > 0));
   }
 
   /** Every part gets past all that has been acknowledged. */
