@@ -515,6 +515,7 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-source-read-skips-claim](bug-source-read-skips-claim.md): A read of a source gave a position past a claim that its epoch lacked.
 - [bug-restart-refuses-writes](bug-restart-refuses-writes.md): A restart's lag, or a slow link's, was blamed on a modest writer.
 - [bug-stall-lets-flood-in](bug-stall-lets-flood-in.md): After a stall, a flood went in whole.
+- [bug-stalled-store-refuses-posts](bug-stalled-store-refuses-posts.md): A store that stood still, or was cold, refused everybody's posts.
 - [bug-surge-falls-on-posts](bug-surge-falls-on-posts.md): A surge's cost fell on those who post.
 - [bug-withdrawals-unpriced](bug-withdrawals-unpriced.md): A heap of withdrawals delayed everybody.
 

@@ -52,6 +52,30 @@ class StoreLagTest {
     assertThat(refusal(GONE, GONE, /* live= */ false)).isNull();
   }
 
+  @Test
+  void aStoreThatStandsStillRefusesNoPost() {
+    assertThat(refusal(0, 0, /* live= */ true)).isNull();
+    for (int behind = 250; behind < 30_000; behind += 250, now += 250) {
+      Roster roster = Roster.empty();
+      hear(roster, "a", behind, behind < 5000);
+      hear(roster, "b", behind, behind < 5000);
+      lag.review(plan, roster, now, now);
+      assertThat(lag.refusal()).as("after %d ms", behind).isNull();
+    }
+    assertThat(refusal(12_000, GONE, /* live= */ false)).as("once it moves").isNotNull();
+  }
+
+  /** As when one copy is still cold, and the other restarts. The feed is a tenth as fast. */
+  @Test
+  void aCopyThatIsSecondsLateWithFewWritesRefusesNoPost() {
+    for (int review = 0; review < 40; review++, now += 25) {
+      Roster roster = Roster.empty();
+      hear(roster, "a", 100, /* live= */ true);
+      lag.review(plan, roster, now, 10 * now);
+      assertThat(lag.refusal()).isNull();
+    }
+  }
+
   /** What holds after five seconds in which the copies are so far behind. */
   private Problem refusal(int behindA, int behindB, boolean live) {
     for (int review = 0; review < 20; review++, now += 250) {
