@@ -31,7 +31,7 @@ A result that is whole again waits for its open recall, for at most 1.3 s. Store
 
 **What testers found.** The first version refused an answer only while its overdue post was unswept. Asked again after the sweep, it named that post, and a notifier alerted. Such a past is now never told.
 The probe of a store that was down named no position, so one that was only behind passed it, and every page waited again. And in the fault tests, store nodes fell far behind, which recalls may have fed.
-So a matcher now recalls nothing while its fills are late.
+So a matcher now recalls nothing while its fills are late. `StorePastTest` and `OverlappingWaitsTest.aStoreThatIsCutOffDelaysNoOtherChange` cover these two.
 
 **What is left.** While any of a matcher's results has waited for over 1 s, waits that overlap still stop `progress`, a first delta repeats its matches, and the gateway is not healthy.
 Positions never go back, so the only other course would be to hold every other change for as long.

@@ -14,7 +14,8 @@ A gateway also now asks a new copy from the last position that it knows to be ex
 
 **A new way to the same repeat.** A `progress`, and so a `known_at`, can now lie inside a result's wait, which hides its dates as a rebuild does. The same question mends that (`OverlappingWaitsTest.aResumeFromInsideAWaitRepeatsNoResult`).
 But seed 58 of `StoreSeedsTest`, run by the fixer of the store, met a store that could not tell, and an unchanged result came again. That is the price of `progress` during waits.
-The simulation's checker now allows it for a result that was filled since `known_at`, as it did for a rebuilt one. That of the fault tests sees no fills, and allows it after a removal or a subscribe with `existing`.
+The simulation's checker allows it for a result that was short at `known_at`, which it finds by a replay, as it does for a rebuilt one. That of the fault tests sees no fills. It allows it after a removal or a subscribe with `existing`,
+until a read has shown the result, or a gateway has been healthy 10 s later. At first both excused more: any fill since, and any time since.
 
 **Still open.** If `known_at` is from before the store's past, which is about a minute, the matches are repeated. Whether one was ever pushed out then rests on posts that are erased, and to leave it out might leave the reader
 without it. That cannot be fixed on the server. `RebuildsTest.soItDoesIfTheStoreHasForgottenThatTime` shows it.

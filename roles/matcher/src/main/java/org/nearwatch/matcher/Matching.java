@@ -145,7 +145,10 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     lastCopies = new LastCopies(env, logs, self, storage, copies, changed);
     delivery =
         new DeliveryServer(
-            env, borrower, new StorePast(loop, store, refills::areLate), room.heap().requests());
+            env,
+            borrower,
+            new StorePast(loop, store::past, refills::areLate),
+            room.heap().requests());
     delivery.overdue().goBy(new CheckedClock(env, cluster)::hasPassed);
     room.countRequests(delivery::requests);
     changes =

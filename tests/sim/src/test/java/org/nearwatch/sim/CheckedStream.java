@@ -131,9 +131,9 @@ final class CheckedStream implements EventSink {
       // Only the store can date what a rebuild or a wait has hidden, and it may have forgotten.
       RESULTS_ARE_EXACT.require(
           subscription.wasRebuiltBetween(resumedAt, at)
-              || subscription.wasFilledBetween(resumedAt, at)
               || LongStream.rangeClosed(resumedAt + 1, at)
-                  .anyMatch(p -> !Arrays.equals(subscription.resultAt(p), known)),
+                  .anyMatch(p -> !Arrays.equals(subscription.resultAt(p), known))
+              || new Replay(feed, subscription).isShortAt(resumedAt),
           () -> subscription + " came again, though it has not changed since " + resumedAt);
       // The cluster may date a match later than it entered, and so send one that the client has.
       had =

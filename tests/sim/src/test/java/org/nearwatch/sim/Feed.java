@@ -11,6 +11,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.nearwatch.core.cluster.Remnant;
@@ -31,6 +33,7 @@ final class Feed {
   private final Trace trace;
   private final List<byte[]> records = new ArrayList<>();
   private final List<Long> committedMillis = new ArrayList<>();
+  private final NavigableSet<Long> tickEnds = new TreeSet<>();
   private final List<Listing> posts = new ArrayList<>();
   private final Map<Long, Listing> postsByPosition = new HashMap<>();
   private final Map<String, List<Listing>> postsById = new HashMap<>();
@@ -68,6 +71,7 @@ final class Feed {
     Plan before = plan;
     plan = next;
     wallMillis = tick.wallMillis();
+    tickEnds.add(tick.endPosition());
     tick.forEach((at, data, from, size) -> add(at, Arrays.copyOfRange(data, from, from + size)));
     for (long post : overdue) {
       trace.count("came expired");
@@ -233,6 +237,10 @@ final class Feed {
 
   long end() {
     return records.size();
+  }
+
+  NavigableSet<Long> tickEnds() {
+    return tickEnds;
   }
 
   /** How long the feed has been past a position. */

@@ -75,7 +75,26 @@ class OverlappingWaitsTest {
             .filter(each -> Arrays.equals(each.resultAt(known), each.resultAt(end)))
             .toList();
     assertThat(unchanged).anyMatch(each -> each.wasFilledBetween(known, end));
+    assertThat(unchanged)
+        .as("those whose repeat the checker would excuse")
+        .anyMatch(each -> new Replay(bazaar.feed, each).isShortAt(known))
+        .noneMatch(each -> new Replay(bazaar.feed, each).isShortAt(end));
     assertThat(resumed.matchesSent()).isEqualTo(WATCHED - unchanged.size());
+  }
+
+  @Test
+  void aStoreThatIsCutOffDelaysNoOtherChange() {
+    Notifier notifier = follow();
+    bazaar.subscribe(/* existing= */ false);
+    bazaar.cut(bazaar.cluster.all(Role.MATCHER), Role.STORE);
+    bazaar.write(Bazaar.each(0, 999, n -> search("rare" + n, true)));
+    bazaar.world.runFor(5000);
+
+    for (int lamps = 1; lamps <= 10; lamps++) {
+      bazaar.write(Bazaar.lamp(100 - lamps));
+      bazaar.world.runFor(Recovery.FRESH_MILLIS);
+      assertThat(notifier.matchesTold()).isEqualTo(lamps);
+    }
   }
 
   /** A crowd of newcomers that nobody watches, while the stock of the watched goes on leaving. */

@@ -75,6 +75,11 @@ final class Subscription {
     rebuilds.add(position);
   }
 
+  /** Where its group was last rebuilt up to a position, or 0. */
+  long lastRebuildBy(long position) {
+    return rebuilds.stream().filter(at -> at <= position).reduce(0L, Math::max);
+  }
+
   /** Whether a rebuild between two positions has hidden what its result was at the first. */
   boolean wasRebuiltBetween(long from, long through) {
     return rebuilds.stream().anyMatch(at -> at >= from && at <= through);

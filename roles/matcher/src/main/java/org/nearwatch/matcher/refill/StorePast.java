@@ -41,6 +41,14 @@ public final class StorePast implements Hindsight {
   /** So a costly question is given up after this, though the store goes on with it. */
   private static final long COSTLY_MILLIS = 1000;
 
+  /** See {@link StoreClient#past}. */
+  public interface Store {
+    void past(
+        List<PastQuestion> questions,
+        Pace pace,
+        StoreClient.Reply<List<Optional<PastAnswer>>> reply);
+  }
+
   private record Subject(long subscription, long from, long to) {}
 
   private record Asked(
@@ -54,7 +62,7 @@ public final class StorePast implements Hindsight {
   }
 
   private final Loop loop;
-  private final StoreClient store;
+  private final Store store;
   private final BooleanSupplier fillsAreLate;
   private final SequencedMap<Subject, Asked> queued = new LinkedHashMap<>();
 
@@ -65,7 +73,7 @@ public final class StorePast implements Hindsight {
   private int calls;
   private boolean isDown;
 
-  public StorePast(Loop loop, StoreClient store, BooleanSupplier fillsAreLate) {
+  public StorePast(Loop loop, Store store, BooleanSupplier fillsAreLate) {
     this.loop = loop;
     this.store = store;
     this.fillsAreLate = fillsAreLate;

@@ -18,6 +18,9 @@ import org.nearwatch.faults.history.RunHistory.Ack;
 
 /** What follows from the acknowledgements, for the validators to hold the rest to. */
 final class Truth {
+  /** A wait of 1 s makes a cluster unhealthy. The rest is for that news to reach a gateway. */
+  private static final long NOTICE_NANOS = 10_000_000_000L;
+
   final RunHistory history;
 
   /** The first answer to each write, by what the feed lists of it. */
@@ -144,12 +147,49 @@ final class Truth {
         : next;
   }
 
-  /** Whether its last change by a position was of a kind after which it may wait for the store. */
+  /**
+   * Whether its last change by a position may have begun a wait for the store that lasted so long.
+   */
   boolean mayWaitAt(String id, long position) {
     long last = changes(id).lastThrough(position);
-    return last == since(id)
-        ? subscribe(id).existing()
-        : result(id, last - 1).stream().anyMatch(post -> post.until() == last);
+    boolean mayBegin =
+        last == since(id)
+            ? subscribe(id).existing()
+            : result(id, last - 1).stream().anyMatch(post -> post.until() == last);
+    // A rebuild begins it anew.
+    long from =
+        history.rebuilds.stream()
+            .map(RunHistory.Rebuild::position)
+            .filter(at -> at <= position)
+            .reduce(last, Math::max);
+    return mayBegin && !wasReadBetween(id, from, position) && !wasHealthyBetween(from, position);
+  }
+
+  /** A read is never answered from the store's past, so the result was whole. */
+  private boolean wasReadBetween(String id, long from, long through) {
+    return history.reads.stream()
+        .filter(read -> read.id().equals(id))
+        .map(read -> read.result().position())
+        .anyMatch(at -> at >= from && at <= through);
+  }
+
+  /** Whether a gateway was healthy long after one position, and before the other was written. */
+  private boolean wasHealthyBetween(long from, long through) {
+    long unwrittenNanos =
+        history.acks.stream()
+            .filter(
+                ack ->
+                    ack.write() instanceof ClientWrite.Post
+                        && !ack.duplicate()
+                        && ack.position() <= through)
+            .mapToLong(Ack::sentNanos)
+            .max()
+            .orElse(Long.MIN_VALUE);
+    return history.healthy.stream()
+        .anyMatch(
+            answer ->
+                answer.atNanos() < unwrittenNanos
+                    && seenBefore(answer.sentNanos() - NOTICE_NANOS) >= from);
   }
 
   Known known(ClientWrite.Post post, long position) {

@@ -22,6 +22,7 @@ import org.nearwatch.faults.history.RunHistory.Removal;
 /** A history of posts that leave, with planted violations. Position n is written at 10n ns. */
 class RemovalPromisesTest {
   private static final String ID = "s";
+  private static final long SECOND = 1_000_000_000L;
   private static final ClientWrite.Subscribe SUBSCRIBE =
       new ClientWrite.Subscribe("", GridPoint.ofDegrees(0, 0), List.of("bike"), 1, true);
   private static final Match FAR = match("far", 1, 2, 222_390.2);
@@ -98,6 +99,40 @@ class RemovalPromisesTest {
     assertThat(mayResumeAcross(new Removal(5, "near", 3, "expired"))).isTrue();
     assertThat(mayResumeAcross(new Removal(6, "near", 3, "expired"))).as("swept").isFalse();
     assertThat(mayResumeAcross(new Removal(5, "near", 3, "withdrawn"))).as("sold").isFalse();
+  }
+
+  @Test
+  void aResumeMayRepeatAResultOnlyIfThatMayStillHaveBeenWaiting() {
+    assertThat(mayRepeat(_ -> {})).isTrue();
+    assertThat(mayRepeat(history -> read(history, 5))).as("read later").isTrue();
+    assertThat(mayRepeat(history -> read(history, 3))).as("read by then").isFalse();
+    assertThat(mayRepeat(history -> healthy(history, 1))).as("healthy too soon to tell").isTrue();
+    assertThat(mayRepeat(history -> healthy(history, 40))).as("healthy later").isTrue();
+    assertThat(mayRepeat(history -> healthy(history, 20))).as("healthy by then").isFalse();
+  }
+
+  /** For a client that knows the first result as of position 4, which is written after 30 s. */
+  private static boolean mayRepeat(Consumer<RunHistory> evidence) {
+    RunHistory history = new RunHistory();
+    acknowledge(history, 2, ID, SUBSCRIBE);
+    var sofa = new ClientWrite.Post("sofa", GridPoint.ofDegrees(0, 0), "sofa", List.of(), 4);
+    history.acks.add(new RunHistory.Ack(sofa, 30 * SECOND, 30 * SECOND, 4, "sofa", 4, false));
+    List<Event> events = List.of(new Event.Result(200, 5, ID, List.of()));
+    history.streams.add(
+        new RunHistory.Stream(
+            URI.create("http://gateway"), List.of(ID), 200, 300, 4, 4, events, false));
+    evidence.accept(history);
+    return keeps(history, Promises.RESUMES_SEND_ONLY_NEWS);
+  }
+
+  private static void read(RunHistory history, long position) {
+    var result = new Event.Result(200, position, ID, List.of());
+    history.reads.add(new RunHistory.Read(ID, 200, 1, 2, SUBSCRIBE, result));
+  }
+
+  private static void healthy(RunHistory history, int seconds) {
+    history.healthy.add(
+        new RunHistory.Healthy(URI.create("http://gateway"), seconds * SECOND, seconds * SECOND));
   }
 
   private static boolean mayResumeAcross(Removal ofNear) {
