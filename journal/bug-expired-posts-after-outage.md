@@ -24,7 +24,8 @@ whose rounds are always old. A matcher follows no roster, so it fetches the host
 
 **Tests.** In `ExpiredPostsTest`: `noStreamGainsASpareThatExpiredInAnOutageOfTheStore`, `soItDoesFromAStoreNodeThatHasJustStarted` and `aMatchersFastClockDelaysNoLiveSpareForLong`. Each fails without its part of the fix. The case on real processes now gains none.
 
-**Cost.** While such a post is unswept, its watches wait, and so do all changes of its group. That lasts as long as the backlog, or as its shard is down. Each body that is sent has its expiry read, which was not timed.
+**Cost.** While such a post is unswept, its watches wait, and so do all changes of its group. That lasts as long as the backlog, or as its shard is down. A tester of the fix pointed out that a post which no store node can read is never swept,
+and that a matcher which restarts takes all its matches to have entered then, so that it holds more than it must. Each body that is sent has its expiry read, which was not timed.
 
 **Still open.** A post whose expiry comes from `post_lifetime_seconds` may have been renewed, which only the store knows. To hold it could be for ever, and to ask would put a lookup and a wait on most moves in a cluster that renews nightly.
 A fix needs the sweeps to say in the feed how far they have come. `norOneWhoseLifetimeEndedThere` is expected to fail.

@@ -119,6 +119,27 @@ class ExpiredPostsTest {
     assertThat(watch.progress()).isGreaterThanOrEqualTo(end);
   }
 
+  @Test
+  @KnownBug(
+      value = "a matcher that restarts takes all its matches to have entered then",
+      failsWith = "[matches that a new watch was sent]")
+  void aRestartHoldsBackNoMatchThatMovedUpInTime() {
+    Subscription search = bazaar.subscribe(/* existing= */ false);
+    bazaar.write(Bazaar.lamp(0));
+    bazaar.write(expiring(1, bazaar.world.wallMillis() + 15_000));
+    bazaar.write(Bazaar.withdrawal(0));
+    bazaar.awaitCheckpoints(search);
+    cluster.all(Role.STORE).forEach(node -> cluster.machine(node).kill());
+    bazaar.world.runFor(20_000);
+    cluster.all(Role.MATCHER).forEach(node -> cluster.machine(node).kill());
+    cluster.all(Role.MATCHER).forEach(cluster::start);
+    CheckedStream watch = open(search);
+    bazaar.world.runFor(10_000);
+
+    assertThat(bazaar.result(search)).hasSize(1);
+    assertThat(watch.matchesSent()).as("matches that a new watch was sent").isOne();
+  }
+
   private Notifier follow() {
     var notifier =
         new Notifier(cluster, bazaar.feed, trace, new Dice(new SplittableRandom(1)), Part.WHOLE);
@@ -128,10 +149,15 @@ class ExpiredPostsTest {
   }
 
   private CheckedStream watch(Subscription search) {
+    CheckedStream sink = open(search);
+    bazaar.await("progress", () -> sink.progress() > 0);
+    return sink;
+  }
+
+  private CheckedStream open(Subscription search) {
     var sink = new CheckedStream(bazaar.feed, trace, List.of(search), /* delta= */ true, 0);
     var request = new Watching(List.of(search.key), bazaar.feed.end(), 0, /* delta= */ true, 50);
     cluster.watch(bazaar.gateway, request, sink, _ -> {});
-    bazaar.await("progress", () -> sink.progress() > 0);
     return sink;
   }
 

@@ -1,11 +1,14 @@
 package org.nearwatch.faults.check;
 
+import java.time.Instant;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -62,7 +65,16 @@ final class Truth {
     Stream.concat(events(), history.changes.stream().flatMap(stream -> stream.events().stream()))
         .forEach(event -> seen(event.atNanos(), event.position()));
     history.removals.forEach(removal -> removedAt.putIfAbsent(removal.post(), removal.position()));
+    Set<Long> expiredByAck = new HashSet<>();
+    for (Ack ack : history.acks) {
+      if (ack.write() instanceof ClientWrite.Put(_, _, Instant expiry)
+          && expiry != null
+          && !expiry.isAfter(history.timeOfDay(ack.atNanos()))) {
+        expiredByAck.add(ack.position());
+      }
+    }
     history.removals.stream()
+        .filter(each -> expiredByAck.contains(each.post()))
         .filter(each -> each.reason().equals("expired") && each.position() <= each.post() + 2)
         .forEach(each -> expiredAtOnce.put(each.post(), each.position()));
 

@@ -9,6 +9,7 @@ import java.net.URI;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -99,6 +100,9 @@ class RemovalPromisesTest {
     assertThat(mayResumeAcross(new Removal(5, "near", 3, "expired"))).isTrue();
     assertThat(mayResumeAcross(new Removal(6, "near", 3, "expired"))).as("swept").isFalse();
     assertThat(mayResumeAcross(new Removal(5, "near", 3, "withdrawn"))).as("sold").isFalse();
+    assertThat(mayResumeAcross(Instant.MAX, new Removal(5, "near", 3, "expired")))
+        .as("it lived while the feed rested")
+        .isFalse();
   }
 
   @Test
@@ -136,9 +140,13 @@ class RemovalPromisesTest {
   }
 
   private static boolean mayResumeAcross(Removal ofNear) {
+    return mayResumeAcross(Instant.EPOCH, ofNear);
+  }
+
+  private static boolean mayResumeAcross(Instant expiry, Removal ofNear) {
     RunHistory history = new RunHistory();
     acknowledge(history, 2, ID, SUBSCRIBE);
-    acknowledge(history, 3, "near", new ClientWrite.Put("b", NEAR.post(), Instant.EPOCH));
+    acknowledge(history, 3, "near", new ClientWrite.Put("b", NEAR.post(), expiry));
     history.removals.add(ofNear);
     List<Event> events = List.of(new Event.Progress(200, 6));
     history.streams.add(
