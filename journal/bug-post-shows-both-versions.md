@@ -19,6 +19,8 @@ Both clients give every post an id, so this puts the store on the path of nearly
 - The lookup takes a live copy's present, however far behind. The log sees from its retry keys whether the id was written since, and only then does the gateway wait for the feed's end.
 - A shard that leaves a lookup unanswered for 3 s counts as silent until it answers again, and its posts go as before. It is asked for an id that no post can have. My first version asked for the one that had failed, so one damaged record kept the shard silent for good.
 
+A tester later saw both versions for 0.1 s after a shard had answered a `PUT` again, since only the probe ended its silence. Any answer now does (`EditorTest.anyAnswerEndsAShardsSilence`).
+
 **What is left.** While a shard is silent, both versions still show. Nobody else knows which ids are live, so the only other answer is 503 to every post with an id. That would turn an outage of the store into one of all posts, which go on today.
 `ExpiredPostsTest.norDoesItWhileTheStoreIsDown` is expected to fail.
 

@@ -282,6 +282,7 @@ final class Editor {
           new StoreClient.Reply<>() {
             @Override
             public void onAnswer(List<List<Stored>> found, long readAt) {
+              silent.remove(shardOf.applyAsInt(ids.getFirst()));
               if (found.size() < indexes.size()) {
                 stopAt(indexes.getInt(found.size()), null);
               }

@@ -25,6 +25,11 @@ final class SilentShards {
     return silent.get(shard);
   }
 
+  /** It has answered a lookup, though perhaps not yet the probe. */
+  void remove(int shard) {
+    silent.clear(shard);
+  }
+
   /** It is asked again until it answers. */
   void add(int shard) {
     if (!has(shard)) {

@@ -56,6 +56,7 @@ class EditorTest {
   private Plan plan = Plan.EMPTY;
   private long lifeEndMillis;
   private String unreachableId = "";
+  private long probeMillis = 10;
 
   EditorTest() {
     log.witness(
@@ -215,6 +216,20 @@ class EditorTest {
     gateway.run(post("e"));
 
     assertThat(live).containsOnlyKeys(5L, 6L, 7L);
+  }
+
+  @Test
+  void anyAnswerEndsAShardsSilence() {
+    raiseLevel();
+    var gateway = new Gateway(1);
+    probeMillis = 3000;
+    unreachableId = "a";
+    gateway.run(withdraw("a"));
+    unreachableId = "";
+    gateway.run(put("a", "old"));
+    gateway.run(post("a"));
+
+    assertThat(live).hasSize(1);
   }
 
   @Test
@@ -425,7 +440,7 @@ class EditorTest {
           lookup.ids().stream().anyMatch(id -> new String(id, UTF_8).equals(unreachableId));
       env.loop()
           .schedule(
-              10,
+              lookup.ids().getFirst()[0] == '"' ? probeMillis : 10,
               silent
                   ? () -> reply.onUnavailable(shardOf(lookup.ids().getFirst()))
                   : () -> reply.onAnswer(found, readAt));
