@@ -492,6 +492,9 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-usage-error-repeats-token](bug-usage-error-repeats-token.md): A usage error repeated the token.
 - [bug-replaced-record-not-dead-lettered](bug-replaced-record-not-dead-lettered.md): A bad Kafka record that a later one replaced was not reported (open in part).
 - [bug-test-counts-class-loading](bug-test-counts-class-loading.md): A test of allocation counted the loading of classes.
+- [upgrade-test-and-old-changes](upgrade-test-and-old-changes.md): The upgrade from 0.4.0 fails one check, and so does 0.4.0 alone.
+- [bug-just-expired-post-enters](bug-just-expired-post-enters.md): A post that has only just expired enters results (open).
+- [bug-repeat-is-moved-up](bug-repeat-is-moved-up.md): A repeated match comes as `moved_up` (open).
 - [bug-swollen-batch-test-flaky](bug-swollen-batch-test-flaky.md): A test of swollen batches failed on a loaded machine.
 - [bug-full-link-starves-readers](bug-full-link-starves-readers.md): A backlog of fills made the store refuse what readers waited for.
 - [bug-stop-closes-unread-request](bug-stop-closes-unread-request.md): A stopping gateway closed connections with requests in them.

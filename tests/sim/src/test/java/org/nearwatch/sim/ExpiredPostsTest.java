@@ -181,6 +181,21 @@ class ExpiredPostsTest {
   }
 
   @Test
+  @KnownBug(
+      value = "a gateway goes by a lower bound of the time, which lags",
+      failsWith = "[the kind of the tick's last record]")
+  void soDoesOneThatHasOnlyJustExpired() {
+    bazaar.delay(Role.GATEWAY, Role.LOG, 100);
+    bazaar.world.runFor(10_000);
+
+    bazaar.write(expiring(1, bazaar.world.wallMillis() - 20));
+
+    assertThat(Records.kind(bazaar.feed.record(bazaar.feed.end()), 0))
+        .as("the kind of the tick's last record")
+        .isEqualTo(Records.REMOVE);
+  }
+
+  @Test
   void aPostThatReusesALiveIdNeverShowsBesideTheOldOne() {
     assertReusedIdShowsOnce(() -> bazaar.delay(Role.STORE, Role.LOG, 400));
   }
