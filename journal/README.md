@@ -289,6 +289,7 @@ The rest is by subject: [the whole system](#the-whole-system),
 - [full-load](full-load.md): The first run with 40 million subscriptions, which fell behind. **Superseded** by [large-runs](large-runs.md).
 - [thirty-matchers-and-eight-machines](thirty-matchers-and-eight-machines.md): The new delivery at full size, with faults in a surge, and the aims that it misses. **Superseded** by [eight-machines-hold](eight-machines-hold.md), for the figures.
 - [cost-of-fixes-0.5](cost-of-fixes-0.5.md): What the fixes of 0.5.0 cost.
+- [cost-of-fill-and-restart-fixes-0.5](cost-of-fill-and-restart-fixes-0.5.md): What the fixes cost, with those of fills and restarts.
 - [cost-of-later-fixes-0.5](cost-of-later-fixes-0.5.md): What the later fixes of 0.5.0 cost.
 
 ## Bugs, one by one
@@ -495,6 +496,7 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [upgrade-test-and-old-changes](upgrade-test-and-old-changes.md): The upgrade from 0.4.0 fails one check, and so does 0.4.0 alone.
 - [bug-just-expired-post-enters](bug-just-expired-post-enters.md): A post that has only just expired enters results (open).
 - [bug-repeat-is-moved-up](bug-repeat-is-moved-up.md): A repeated match comes as `moved_up` (open).
+- [bug-paused-leader-steps-down](bug-paused-leader-steps-down.md): A leader on crowded cores steps down while another log node restarts (open).
 - [bug-swollen-batch-test-flaky](bug-swollen-batch-test-flaky.md): A test of swollen batches failed on a loaded machine.
 - [bug-full-link-starves-readers](bug-full-link-starves-readers.md): A backlog of fills made the store refuse what readers waited for.
 - [bug-stop-closes-unread-request](bug-stop-closes-unread-request.md): A stopping gateway closed connections with requests in them.
