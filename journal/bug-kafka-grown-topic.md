@@ -25,6 +25,25 @@ A record that such a layout placed, and that the present count places elsewhere,
 
 One partition fits every key. There the sign is that 40 keys are older than the first record of every other partition, one of which must still have its offset 0.
 
-**Tests.** `NearwatchSinkTaskTest.recordsFromBeforeTheirTopicGrewAreRefused`, and the next two. `aReplayOfATopicThatHasGrownBringsNothingBack` has a single key, and is still expected to fail.
+**Tests.** `NearwatchSinkTaskTest.recordsFromBeforeTheirTopicGrewAreRefused`, and the next two.
 
 **Cost.** A grown topic cannot be replayed without `nearwatch.check.partitions=false`. Nor can one whose producer chose to fill partition 0 first. Each poll looks at the consumer's cached metadata.
+
+## Refusing any change of the count
+
+The keys miss small topics and unusual producers, so the count is now remembered after all, and any change fails the task. We had dropped that because a rewind erases one memory and a restore the other. But a growth that either memory sees has stopped the connector, with its cause, before anybody does both.
+
+| what | how | why not otherwise |
+|---|---|---|
+| With the offsets | `, partitions 3` ends each commit's metadata | It also works before an upgrade is finalized |
+| In the cluster | Claims of `kafka:TOPIC:partitions` and `kafka:TOPIC:partitions:3` | No new format. To ask for every lower count would take a call for each partition |
+| The present count | `listTopics`, after the end offsets that it vouches for | `partitionsFor` is up to five minutes old, and keys also move among the old partitions in that time |
+
+A task that keeps up used to go on. That was a guess: nothing tells it that the other tasks keep up too.
+A sampled key that one task meets in a second partition now fails it as well, whatever the hash.
+
+**Tests.** `aTaskStopsAtTheFirstRecordAfterItsTopicGrewThoughItsConsumerHasNotHeard` replaces the one in which a task went on. Also `aTopicsFirstCountIsRememberedThroughA` and `aKeyThatOneTaskReadsInTwoPartitionsIsRefused`.
+
+**Cost.** Adding partitions always stops the connector. A backlog needs one listing, and a task that keeps up one for each poll, at most every 200 ms. That wait, and a fetch that is ahead of it on the connection, delay a record. Not measured.
+
+**Left.** A topic that grew before anybody read it, whose keys do not show that (`aTopicThatGrewBeforeItWasFirstReadBringsNothingBack`). After compaction it equals a sound topic, as said above. Before, only a reader of all partitions could tell.

@@ -1,7 +1,6 @@
 package org.nearwatch.kafka;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.groupingBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,8 +48,7 @@ public final class NearwatchSinkTask extends SinkTask {
   private final Duration patience;
   private final FailedPoll poll = new FailedPoll();
   private final HeldPoll held = new HeldPoll();
-  private final Map<String, TopicGrowth> topics = new HashMap<>();
-  private boolean checksPartitions;
+  private @Nullable PartitionCounts counts;
   private long refusedNanos;
   private @Nullable PartitionOwnership ownership;
   private final List<Future<Void>> deadLetters = new ArrayList<>();
@@ -75,11 +73,12 @@ public final class NearwatchSinkTask extends SinkTask {
   @Override
   public void start(Map<String, String> given) {
     var settings = new SinkSettings(given);
-    checksPartitions = settings.getBoolean(SinkSettings.CHECKS_PARTITIONS);
     fields = settings.postFields();
     client = settings.connect(patience);
     ownership = PartitionOwnership.of(context);
-    claims = new PartitionClaims(client, ownership, settings.sourcePrefix());
+    var sources = new Sources(client, settings.sourcePrefix());
+    counts = settings.getBoolean(SinkSettings.CHECKS_PARTITIONS) ? ownership.counts(sources) : null;
+    claims = new PartitionClaims(sources, ownership, counts);
   }
 
   @Override
@@ -120,8 +119,8 @@ public final class NearwatchSinkTask extends SinkTask {
     List<SinkRecord> records = poll.begin(given);
     held.begin(records);
     try {
-      if (checksPartitions) {
-        refuseMovedKeys(records);
+      if (counts != null) {
+        counts.check(records);
       }
       if (held.isHolding()) {
         readOn(records);
@@ -142,14 +141,6 @@ public final class NearwatchSinkTask extends SinkTask {
     if (held.isHolding()) {
       pollSoon();
     }
-  }
-
-  private void refuseMovedKeys(List<SinkRecord> records) {
-    records.stream()
-        .collect(groupingBy(SinkRecord::originalTopic))
-        .forEach(
-            (topic, some) ->
-                topics.computeIfAbsent(topic, requireNonNull(ownership)::growthOf).check(some));
   }
 
   private void pollSoon() {

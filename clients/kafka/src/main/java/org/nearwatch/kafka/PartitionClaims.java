@@ -1,18 +1,17 @@
 package org.nearwatch.kafka;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.function.Function;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.RetriableException;
 import org.apache.kafka.connect.sink.SinkRecord;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.client.Claim;
 import org.nearwatch.client.Nearwatch;
 import org.nearwatch.client.NearwatchException;
@@ -44,12 +43,14 @@ final class PartitionClaims {
   private final Nearwatch client;
   private final PartitionOwnership ownership;
   private final Map<TopicPartition, Claim> held = new HashMap<>();
-  private final String prefix;
+  private final Sources sources;
+  private final @Nullable PartitionCounts counts;
   private boolean hasWarned;
 
-  PartitionClaims(Nearwatch client, PartitionOwnership ownership, String prefix) {
-    this.prefix = prefix;
-    this.client = client;
+  PartitionClaims(Sources sources, PartitionOwnership ownership, @Nullable PartitionCounts counts) {
+    this.sources = sources;
+    this.counts = counts;
+    client = sources.client();
     this.ownership = ownership;
   }
 
@@ -74,6 +75,11 @@ final class PartitionClaims {
         made.put(each, claim);
       }
       ownership.prove(wanted, unwritten);
+      if (counts != null) {
+        for (String topic : wanted.stream().map(TopicPartition::topic).distinct().toList()) {
+          counts.compareWithCluster(topic);
+        }
+      }
       // A tenure that a restore has ended is claimed anew only now that Kafka has forgotten it.
       made.keySet().removeIf(each -> ownership.tenure(each).isEmpty());
       held.putAll(made);
@@ -88,7 +94,7 @@ final class PartitionClaims {
 
   private Claim claim(TopicPartition partition, Map<TopicPartition, Long> unwritten)
       throws InterruptedException {
-    String source = sourceOf(partition);
+    String source = sources.of(partition.topic(), partition.partition());
     var newcomer = ownership.newcomer(partition).orElse(null);
     if (newcomer != null) {
       Claim tenure;
@@ -96,7 +102,7 @@ final class PartitionClaims {
         tenure = client.claim(source + TENURE, newcomer.began(), newcomer.key() + source);
       } catch (NearwatchException e) {
         if (e.isFenced()) {
-          if (!isForgotten(epochOf(source + TENURE))) {
+          if (!sources.isForgotten(sources.epochOf(source + TENURE))) {
             throw replaced(partition, unwritten);
           }
           ownership.beginAnew(partition);
@@ -112,20 +118,16 @@ final class PartitionClaims {
     if (!claim.isEnforced()) {
       return claim;
     }
-    long newest = epochOf(source + TENURE);
+    long newest = sources.epochOf(source + TENURE);
     long own = ownership.tenure(partition).orElseThrow();
     if (newest == own) {
       return claim;
-    } else if (newest < own || isForgotten(newest)) {
+    } else if (newest < own || sources.isForgotten(newest)) {
       // Nobody has come later: the source was renamed, or the log has forgotten it.
       ownership.beginAnew(partition);
       return claim;
     }
     throw replaced(partition, unwritten);
-  }
-
-  private boolean isForgotten(long epoch) throws InterruptedException {
-    return epoch <= epochOf("kafka:none");
   }
 
   private ConnectException replaced(TopicPartition partition, Map<TopicPartition, Long> unwritten) {
@@ -136,18 +138,8 @@ final class PartitionClaims {
             .formatted(partition, SinkSettings.SOURCE));
   }
 
-  private long epochOf(String source) throws InterruptedException {
-    return client.call("GET", "/v1/sources/" + source).required("epoch").asLong();
-  }
-
   void drop(Collection<TopicPartition> partitions) {
     partitions.forEach(held::remove);
-  }
-
-  /** It leaves out the connector's name, so a connector also fences one that it replaces. */
-  private String sourceOf(TopicPartition partition) {
-    UUID topic = UUID.nameUUIDFromBytes((prefix + partition.topic()).getBytes(UTF_8));
-    return "kafka:" + topic + ":" + partition.partition();
   }
 
   private void warnOnce() {

@@ -27,12 +27,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Commits a task's offsets, and so learns whether it still owns its partitions. With each goes the
- * connector's {@linkplain PartitionClaims tenure}. Confined to the task's thread.
+ * connector's {@linkplain PartitionClaims tenure}, and the topic's {@linkplain PartitionCounts
+ * count of partitions}. Confined to the task's thread.
  */
 final class PartitionOwnership {
   private static final Duration WAIT = Duration.ofSeconds(15);
   private static final String TENURE = "nearwatch tenure ";
   private static final String NEWCOMER = "nearwatch began ";
+  private static final String COUNT = ", partitions ";
+  private static final Pattern COUNTED_NOTE = Pattern.compile("(.*)" + COUNT + "(\\d{1,9})");
   private static final Pattern NEWCOMERS_NOTE = Pattern.compile(NEWCOMER + "(\\d{1,18}) (\\S+)");
 
   /** A connector with no tenure yet: when it began, and the key of all its tries to claim one. */
@@ -42,6 +45,8 @@ final class PartitionOwnership {
 
   /** The metadata of each partition's commits. */
   private final Map<TopicPartition, String> notes = new HashMap<>();
+
+  private final Map<TopicPartition, Integer> firstCounts = new HashMap<>();
 
   /** Null once the task has had a tenure. It is new to a partition from then on as it meets it. */
   private @Nullable Instant started = Instant.now();
@@ -69,8 +74,8 @@ final class PartitionOwnership {
     return new TopicPartition(record.originalTopic(), record.originalKafkaPartition());
   }
 
-  TopicGrowth growthOf(String topic) {
-    return new TopicGrowth(consumer, topic);
+  PartitionCounts counts(Sources sources) {
+    return new PartitionCounts(consumer, this, sources);
   }
 
   /** As far as the task has heard. */
@@ -92,15 +97,12 @@ final class PartitionOwnership {
   /** Throws a {@link RetriableException} unless Kafka confirms it. */
   void commit(Collection<TopicPartition> partitions, ToLongFunction<TopicPartition> offsetOf) {
     try {
-      Set<TopicPartition> unread = new HashSet<>(partitions);
-      unread.removeAll(notes.keySet());
-      Map<TopicPartition, OffsetAndMetadata> last =
-          unread.isEmpty() ? Map.of() : consumer.committed(unread, WAIT);
+      readNotes(partitions);
       Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
       for (TopicPartition each : partitions) {
-        OffsetAndMetadata before = last.get(each);
-        notes.computeIfAbsent(each, unused -> noteAfter(before == null ? "" : before.metadata()));
-        offsets.put(each, new OffsetAndMetadata(offsetOf.applyAsLong(each), notes.get(each)));
+        String note =
+            notes.get(each) + (firstCounts.containsKey(each) ? COUNT + firstCounts.get(each) : "");
+        offsets.put(each, new OffsetAndMetadata(offsetOf.applyAsLong(each), note));
       }
       consumer.commitSync(offsets, WAIT);
     } catch (WakeupException e) {
@@ -113,6 +115,29 @@ final class PartitionOwnership {
     } catch (KafkaException e) {
       throw new RetriableException("Kafka has not confirmed that this task owns " + partitions, e);
     }
+  }
+
+  /** Takes up what was last committed for those that are new to the task. */
+  void readNotes(Collection<TopicPartition> partitions) {
+    Set<TopicPartition> unread = new HashSet<>(partitions);
+    unread.removeAll(notes.keySet());
+    Map<TopicPartition, OffsetAndMetadata> last =
+        unread.isEmpty() ? Map.of() : consumer.committed(unread, WAIT);
+    for (TopicPartition each : unread) {
+      OffsetAndMetadata before = last.get(each);
+      String note = before == null ? "" : before.metadata();
+      Matcher counted = COUNTED_NOTE.matcher(note);
+      if (counted.matches()) {
+        note = counted.group(1);
+        firstCounts.put(each, Integer.valueOf(counted.group(2)));
+      }
+      notes.put(each, noteAfter(note));
+    }
+  }
+
+  /** Of a partition whose note was read: how many its topic had when the connector first looked. */
+  int firstCount(TopicPartition partition, int present) {
+    return firstCounts.computeIfAbsent(partition, unused -> present);
   }
 
   private String noteAfter(String last) {
@@ -159,5 +184,6 @@ final class PartitionOwnership {
 
   void revoke(Collection<TopicPartition> partitions) {
     partitions.forEach(notes::remove);
+    partitions.forEach(firstCounts::remove);
   }
 }

@@ -87,7 +87,7 @@ final class SinkSettings extends AbstractConfig {
             ConfigDef.Type.BOOLEAN,
             true,
             Importance.LOW,
-            "False to write records from before their topic was given more partitions.")
+            "False to read on in a topic whose count of partitions has changed.")
         .define(
             TEXT,
             ConfigDef.Type.LIST,

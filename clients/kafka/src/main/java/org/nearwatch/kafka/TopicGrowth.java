@@ -13,18 +13,16 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.WakeupException;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.connect.errors.ConnectException;
-import org.apache.kafka.connect.errors.RetriableException;
+import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.sink.SinkRecord;
 
 /**
- * Refuses records from before one topic was given more partitions. Their keys have moved, so a
- * later record of one may have been written already. Kafka keeps no history of the count, but a
- * partition's keys show it. See journal/bug-kafka-grown-topic.md.
+ * Refuses records from before one topic was given more partitions, if no connector saw that. Their
+ * keys have moved, so a later record of one may have been written already. Kafka keeps no history
+ * of the count, but a partition's keys show it. See journal/bug-kafka-grown-topic.md.
  */
 final class TopicGrowth {
   private static final Duration WAIT = Duration.ofSeconds(15);
@@ -45,6 +43,10 @@ final class TopicGrowth {
   private final Consumer<?, ?> consumer;
   private final String topic;
   private final Map<Integer, Sample> samples = new HashMap<>();
+
+  /** The partitions of the sampled keys' ids. */
+  private final Map<String, Integer> homes = new HashMap<>();
+
   private final Set<Layout> proven = new HashSet<>();
 
   /**
@@ -59,31 +61,21 @@ final class TopicGrowth {
   }
 
   /** For a poll's records of this topic, before any is written. */
-  void check(Collection<SinkRecord> poll) {
+  void check(Collection<SinkRecord> poll, int count) {
     List<SinkRecord> keyed = poll.stream().filter(record -> record.key() != null).toList();
-    int count;
-    int former;
-    try {
-      count = consumer.partitionsFor(topic, WAIT).size();
-      keyed.forEach(record -> sample(record, count));
-      former = formerCount(keyed, count);
-    } catch (KafkaException e) {
-      if (e instanceof WakeupException) {
-        // It was meant for Connect's own loop.
-        consumer.wakeup();
-      }
-      throw new RetriableException("Kafka has not described the partitions of " + topic, e);
-    }
+    keyed.forEach(record -> sample(record, count));
+    int former = formerCount(keyed, count);
     if (former < count) {
-      throw new ConnectException(
-          "%s has %d partitions, but these records were placed among %d, so they could undo later ones and bring withdrawn listings back; send the live listings to a new topic and read that, or set %s=false to take the risk"
-              .formatted(topic, count, former, SinkSettings.CHECKS_PARTITIONS));
+      throw refusal(
+          "%s has %d partitions, but these records were placed among %d"
+              .formatted(topic, count, former));
     }
   }
 
   private void sample(SinkRecord record, int count) {
     int partition = record.originalKafkaPartition();
     Sample sample = samples.computeIfAbsent(partition, unused -> emptySample(count));
+    refuseSecondHome(record, sample.keys().size() < PROOF_BITS);
     if (sample.keys().size() == PROOF_BITS) {
       return;
     }
@@ -104,6 +96,29 @@ final class TopicGrowth {
       sample.fits().subList(1, sample.fits().size()).clear();
       proven.addAll(sample.fits());
     }
+  }
+
+  /** This needs neither many keys nor a known hash, but one task must read both partitions. */
+  private void refuseSecondHome(SinkRecord record, boolean isSampled) {
+    String id;
+    try {
+      id = PostMapping.idOf(record.key());
+    } catch (DataException e) {
+      return; // It becomes a dead letter.
+    }
+    int partition = record.originalKafkaPartition();
+    Integer home = isSampled ? homes.putIfAbsent(id, partition) : homes.get(id);
+    if (home != null && home != partition) {
+      throw refusal(
+          "%s has the key %s in partitions %d and %d".formatted(topic, id, home, partition));
+    }
+  }
+
+  /** For any sign that the records of a key may be in two partitions. */
+  static ConnectException refusal(String sign) {
+    return new ConnectException(
+        "%s, so its records could undo later ones and bring withdrawn listings back; send the live listings to a new topic and read that, or set %s=false to take the risk"
+            .formatted(sign, SinkSettings.CHECKS_PARTITIONS));
   }
 
   private static Sample emptySample(int most) {

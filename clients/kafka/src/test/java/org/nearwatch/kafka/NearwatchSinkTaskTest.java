@@ -35,6 +35,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.client.Json;
 import org.nearwatch.client.NearwatchException;
 import org.nearwatch.testkit.KnownBug;
@@ -42,6 +43,7 @@ import org.nearwatch.testkit.KnownBug;
 /** A task against a stand-in gateway, which refuses a post whose text is a status. */
 class NearwatchSinkTaskTest {
   private static final TopicPartition ADS = new TopicPartition("ads", 0);
+  private static final TopicPartition ADDED = new TopicPartition("ads", 1);
   private static final long LONG_AGO = 1_000_000_000_000L;
 
   private final StandInWorker worker = new StandInWorker(ADS);
@@ -52,6 +54,8 @@ class NearwatchSinkTaskTest {
   private final Map<String, Integer> tenures = new ConcurrentHashMap<>();
   private final AtomicInteger lastTenure = new AtomicInteger();
   private final Map<String, Integer> tenuresByKey = new ConcurrentHashMap<>();
+
+  private final Set<String> noted = ConcurrentHashMap.newKeySet();
 
   /** When the other connector began, by the time of day. */
   private volatile long rivalBegan;
@@ -352,6 +356,7 @@ class NearwatchSinkTaskTest {
       wide.add(new SinkRecord("ads", i, null, "ad" + i, null, null, 10));
     }
     worker.consumer.assign(wide.stream().map(PartitionOwnership::partitionOf).toList());
+    worker.describe("ads", 201, 11);
     mustBeRepeated(wide);
     // This gateway has one epoch for all sources, so it fences all but the last.
     mustBeRepeated(wide);
@@ -396,14 +401,64 @@ class NearwatchSinkTaskTest {
   }
 
   @Test
-  void aTaskThatKeepsUpGoesOnWhileItsTopicGrows() {
-    worker.describe("ads", 4, 1);
-    task.put(placed(KeyHash.JAVA, 4, "before"));
-    worker.describe("ads", 6, 0);
-    task.put(placed(KeyHash.JAVA, 4, "unaware"));
-    worker.describe("ads", 6, 1);
-    task.put(placed(KeyHash.JAVA, 6, "after"));
-    assertThat(sent).hasSize(150);
+  void aTaskStopsAtTheFirstRecordAfterItsTopicGrewThoughItsConsumerHasNotHeard() {
+    worker.describe("ads", 3, 11);
+    task.put(List.of(ad("a", "before", 10)));
+    worker.describe("ads", 5, 12);
+    assertThatGrowthIsRefused(List.of(ad("b", "after", 11)));
+    assertThat(sent("text")).containsExactly("before");
+  }
+
+  @Test
+  void aBacklogNeedsOneListingOfTopics() {
+    worker.describe("ads", 3, 20);
+    IntStream.range(10, 20).forEach(offset -> task.put(List.of(ad("a", "good", offset))));
+    task.put(List.of());
+    assertThat(worker.listings).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"restart", "rewind", "restore", "unfinalized"})
+  void aTopicsFirstCountIsRememberedThroughA(String event) {
+    isFinalized = !event.equals("unfinalized");
+    task.put(List.of());
+    worker.describe("ads", 2, 11);
+    if (event.equals("rewind")) {
+      worker.group.clear();
+    } else if (event.equals("restore")) {
+      restoredAt = lastTenure.incrementAndGet();
+      noted.clear();
+    }
+    for (int restarts = 0; restarts < 2; restarts++) {
+      restart();
+      assertThatGrowthIsRefused(records("sold"));
+    }
+    assertThat(sent).isEmpty();
+
+    settings.put("nearwatch.check.partitions", "false");
+    restart();
+    if (event.equals("restore")) {
+      mustBeRepeated(List.of());
+    }
+    task.put(records("risked"));
+    assertThat(sent("text")).containsExactly("risked");
+  }
+
+  @Test
+  void aTopicThatIsMadeAnewWithAnotherCountIsReadAsANewSource() {
+    task.put(records("old"));
+    worker.describe("ads", 2, 11);
+    worker.group.clear();
+    settings.put("nearwatch.source", "anew");
+    restart();
+    task.put(records("new"));
+    assertThat(sent("text")).containsExactly("old", "new");
+  }
+
+  private void assertThatGrowthIsRefused(List<SinkRecord> poll) {
+    assertThatThrownBy(() -> task.put(poll))
+        .isNotInstanceOf(RetriableException.class)
+        .hasMessageContaining("had another count when it was first read");
   }
 
   @ParameterizedTest
@@ -428,18 +483,37 @@ class NearwatchSinkTaskTest {
   }
 
   @Test
+  void aKeyThatOneTaskReadsInTwoPartitionsIsRefused() {
+    worker.consumer.assign(Set.of(ADS, ADDED));
+    worker.consumer.seek(ADDED, 0);
+    assertThat(readGrownTopic(task)).hasMessageContaining("has the key a in partitions 1 and 0");
+    assertThat(sent("op")).containsExactly("withdraw");
+  }
+
+  @Test
   @KnownBug(
-      value = "a few keys do not show that their topic has grown",
+      value = "a few keys do not show two tasks that their topic grew before any connector read it",
       failsWith = "[the last write]")
-  void aReplayOfATopicThatHasGrownBringsNothingBack() {
-    isFinalized = false;
-    var added = new TopicPartition("ads", 1);
-    worker.consumer.assign(Set.of(ADS, added));
-    worker.consumer.seek(added, 0);
-    task.put(List.of(new SinkRecord("ads", 1, null, "a", null, null, 0, 2000L, LOG_APPEND_TIME)));
-    Object older = Map.of("text", "sold");
-    task.put(List.of(new SinkRecord("ads", 0, null, "a", null, older, 10, 1000L, LOG_APPEND_TIME)));
+  void aTopicThatGrewBeforeItWasFirstReadBringsNothingBack() {
+    var othersWorker = new StandInWorker(ADDED);
+    othersWorker.describe("ads", 2, 11);
+    var other = new NearwatchSinkTask(Duration.ZERO);
+    other.initialize(othersWorker);
+    other.start(settings);
+    readGrownTopic(other);
+    other.stop();
     assertThat(sent("op")).as("the last write").endsWith("withdraw");
+  }
+
+  /** A tombstone comes before the listing that it follows. Gives the refusal, if there is one. */
+  private Throwable readGrownTopic(NearwatchSinkTask ofAdded) {
+    isFinalized = false;
+    worker.describe("ads", 2, 11);
+    ofAdded.put(
+        List.of(new SinkRecord("ads", 1, null, "a", null, null, 0, 2000L, LOG_APPEND_TIME)));
+    Object older = Map.of("text", "sold");
+    var listing = new SinkRecord("ads", 0, null, "a", null, older, 10, 1000L, LOG_APPEND_TIME);
+    return catchThrowable(() -> task.put(List.of(listing)));
   }
 
   /** Gives the time at which it began. */
@@ -526,6 +600,11 @@ class NearwatchSinkTaskTest {
       answer(exchange, 503, problem(503, ""));
     } else if (!isFinalized) {
       answer(exchange, 409, problem(409, ",'unfinalized':true"));
+    } else if (source.contains(":partitions")) {
+      if (exchange.getRequestMethod().equals("POST")) {
+        noted.add(source);
+      }
+      answer(exchange, 200, "{'epoch':" + (restoredAt + (noted.contains(source) ? 1 : 0)) + "}");
     } else if (source.matches(".*:(tenure|none)")) {
       answerTenure(exchange, source);
     } else if (exchange.getRequestMethod().equals("GET")) {

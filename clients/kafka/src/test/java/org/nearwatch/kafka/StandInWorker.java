@@ -29,6 +29,8 @@ final class StandInWorker implements SinkTaskContext {
   final Map<TopicPartition, Long> rewinds = new HashMap<>();
   final Map<TopicPartition, OffsetAndTimestamp> firstRecords = new HashMap<>();
   volatile KafkaException commitFailure;
+  int listings;
+  private final Map<String, List<PartitionInfo>> cached = new HashMap<>();
 
   final MockConsumer<byte[], byte[]> consumer =
       new MockConsumer<>("earliest") {
@@ -50,6 +52,18 @@ final class StandInWorker implements SinkTaskContext {
         }
 
         @Override
+        public Map<String, List<PartitionInfo>> listTopics(Duration wait) {
+          listings++;
+          return listTopics();
+        }
+
+        // A real consumer's answer can be minutes old.
+        @Override
+        public List<PartitionInfo> partitionsFor(String topic, Duration wait) {
+          return cached.computeIfAbsent(topic, this::partitionsFor);
+        }
+
+        @Override
         public Map<TopicPartition, OffsetAndTimestamp> offsetsForTimes(
             Map<TopicPartition, Long> times, Duration wait) {
           return firstRecords;
@@ -59,6 +73,7 @@ final class StandInWorker implements SinkTaskContext {
   StandInWorker(TopicPartition partition) {
     consumer.assign(Set.of(partition));
     consumer.seek(partition, 10);
+    describe(partition.topic(), 1, 0);
   }
 
   /** The topic now has so many partitions, which each end at an offset. */
