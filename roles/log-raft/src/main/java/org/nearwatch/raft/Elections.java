@@ -4,6 +4,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.LongSummaryStatistics;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
@@ -37,6 +38,7 @@ final class Elections implements PortGuard.Listener {
    *    keep others from standing. Here it always looks, and its followers stand when it hangs up.
    *    But it waits for followers that fall silent one by one, or just after voting. Only most
    *    followers together could replace it, so to step down would just add an election to the pause.
+   *    Ratis would not wait, so it is kept from both its own looks: when idle, and at a pre-vote.
    *
    * Ratis changes roles under the division's monitor, which also guards the fields here.
    */
@@ -66,11 +68,17 @@ final class Elections implements PortGuard.Listener {
   /** Time for the other follower to hear the leader hang up too. */
   private static final long HANG_UP_MILLIS = 15;
 
+  /** How a leader stands to its followers' silence. */
+  private enum Patience {
+    UNTRIED,
+    WAITING,
+    SPENT
+  }
+
   private final RaftServer.Division division;
   private final DivisionInfo info;
   private final Method changeToCandidate;
   private final Method checkLeadership;
-  private final Method keepBusy;
   private final Method checkStaging;
   private final AtomicReference<?> leadership;
   private final AtomicReference<?> election;
@@ -101,7 +109,6 @@ final class Elections implements PortGuard.Listener {
               Class.forName(server.getPackageName() + ".LeaderElection"), "daemon");
       leadership = (AtomicReference<?>) RatisInternals.get(role, "leaderState");
       Class<?> leader = Class.forName(server.getPackageName() + ".LeaderStateImpl");
-      keepBusy = RatisInternals.method(leader, "submitUpdateCommitEvent");
       checkStaging = RatisInternals.method(leader, "checkStaging");
       checkLeadership = RatisInternals.method(leader, "checkLeadership");
     } catch (ReflectiveOperationException e) {
@@ -137,6 +144,9 @@ final class Elections implements PortGuard.Listener {
       alert();
       if (!request.getPreVote() || !isRunning() || !division.getRaftLog().isOpened()) {
         return true;
+      }
+      if (info.isLeader() && patience() == Patience.WAITING) {
+        return false;
       }
       TermIndex own = division.getRaftLog().getLastEntryTermIndex();
       int order =
@@ -223,30 +233,50 @@ final class Elections implements PortGuard.Listener {
       canvassing.interrupt();
       canvassing = null;
     }
+    Object leader = leadership.get();
+    if (leader != null && ledTerm != info.getCurrentTerm()) {
+      ledTerm = info.getCurrentTerm();
+      keepBusy(leader);
+    }
     if (now >= waitUntilMillis) {
-      Object leader = leadership.get();
-      if (leader != null) {
-        lookAtFollowers(leader);
-      } else if (hasLostLeader()) {
+      if (leader != null && patience() == Patience.SPENT) {
+        call(checkLeadership, leader);
+      } else if (leader == null && hasLostLeader()) {
         stand();
       }
     }
     noteElection();
   }
 
-  private void lookAtFollowers(Object leader) {
-    ledTerm = info.getCurrentTerm();
+  /** Has a leader that finds nothing to do look at its commits, and so not at its followers. */
+  @SuppressWarnings("unchecked")
+  private static void keepBusy(Object leader) {
+    Object chore = RatisInternals.get(leader, "updateCommitEvent");
+    Object events = RatisInternals.get(leader, "eventQueue");
+    var queue = (BlockingQueue<Object>) RatisInternals.get(events, "queue");
+    RatisInternals.set(
+        events,
+        "queue",
+        RatisInternals.wrap(
+            BlockingQueue.class,
+            queue,
+            (method, _, call) -> {
+              Object result = call.proceed();
+              return result == null && method.equals("poll") ? chore : result;
+            }));
+    // It may already be waiting at the bare queue.
+    call(RatisInternals.method(leader.getClass(), "submitUpdateCommitEvent"), leader);
+  }
+
+  private Patience patience() {
     RoleInfoProto role = info.getRoleInfoProto();
     LongSummaryStatistics silences = silences(role);
     if (silences.getCount() == 0 || silences.getMin() < CALM_MILLIS) {
-      return;
+      return Patience.UNTRIED;
     }
-    if (!shouldGiveUp(role.getRoleElapsedTimeMs(), silences.getMin(), silences.getMax())) {
-      // So that Ratis does not look for itself.
-      call(keepBusy, leader);
-    } else {
-      call(checkLeadership, leader);
-    }
+    return shouldGiveUp(role.getRoleElapsedTimeMs(), silences.getMin(), silences.getMax())
+        ? Patience.SPENT
+        : Patience.WAITING;
   }
 
   /** A leader that has gone deaf loses all followers within one heartbeat. */

@@ -43,8 +43,8 @@ final class RatisSettings {
 
     // Writes must resume within a second. By default a leader that lost its majority sits out 10 s,
     // and a follower that failed is retried ever more rarely. These time-outs stand behind
-    // those of Elections: no pre-vote is granted within the shorter of hearing a leader, and a
-    // leader steps down when it has not been answered for the longer.
+    // those of Elections: no pre-vote is granted within the shorter of hearing a leader, and no
+    // leader steps down that has been answered within the longer.
     Rpc.setTimeoutMin(properties, millis(200));
     Rpc.setTimeoutMax(properties, millis(300));
     // Ratis also has a leader step down after a pause of this length, even if nobody has stood.

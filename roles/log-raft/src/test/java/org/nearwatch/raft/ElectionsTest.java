@@ -2,6 +2,8 @@ package org.nearwatch.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -45,6 +47,49 @@ class ElectionsTest {
           });
       log.assertNothingLost(0, 0, 1, 2);
     }
+  }
+
+  /** Ratis would depose it after 300 ms with nothing to do, which any longer pause gives it. */
+  @Test
+  void aLeaderIsNotDeposedWhileItsOwnTimerCannotRun() throws Exception {
+    try (RealLog log = new RealLog(root)) {
+      int leader = startWithMeekFollowers(log);
+      Innards innards = new Innards(log.host(leader));
+      innards.endOwnTimer();
+      log.stop((leader + 1) % 3, (leader + 2) % 3);
+
+      for (long end = -1; end != innards.end().index(); Thread.sleep(Elections.PATIENCE_MILLIS)) {
+        end = innards.end().index();
+      }
+      assertThat(innards.isLeader()).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"400, true", "2000, false"})
+  void aPreVoteDeposesALeaderOnlyWhenItsPatienceHasRunOut(long silence, boolean leads)
+      throws Exception {
+    try (RealLog log = new RealLog(root)) {
+      int leader = startWithMeekFollowers(log);
+      Peer asker = Peer.founder(log.spec.nodes().get((leader + 1) % 3));
+      Runnable stop = () -> log.stop((leader + 1) % 3, (leader + 2) % 3);
+
+      assertThat(new Innards(log.host(leader)).leadsAfterPreVote(asker, stop, silence, 9000))
+          .isEqualTo(leads);
+    }
+  }
+
+  /** Returns the leader of a log whose followers never stand. */
+  private static int startWithMeekFollowers(RealLog log) throws Exception {
+    log.start(0, 1, 2);
+    log.write(100);
+    int leader = log.awaitReady(0, 1, 2);
+    for (int node : new int[] {(leader + 1) % 3, (leader + 2) % 3}) {
+      Innards follower = new Innards(log.host(node));
+      follower.endOwnTimer();
+      log.await("a follower", follower::endFollowersTimer);
+    }
+    return leader;
   }
 
   @Test

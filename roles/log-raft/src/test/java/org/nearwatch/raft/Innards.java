@@ -116,15 +116,47 @@ final class Innards {
     }
   }
 
+  /** Keeps a node from acting on any silence by its own timer, as if that never got to run. */
+  void endOwnTimer() {
+    elections.stop();
+  }
+
+  /**
+   * Has a leader's followers silent for so long, and a peer then ask for its pre-vote. Says whether
+   * it still leads. The followers are silenced first, and no timer can act meanwhile.
+   */
+  boolean leadsAfterPreVote(Peer from, Runnable silenceFollowers, long... silences)
+      throws IOException {
+    synchronized (division) {
+      silenceFollowers.run();
+      backdateAnswers(silences);
+      RequestVoteRequestProto request =
+          voteRequest(from, 0).setCandidateTerm(run.term()).setPreVote(true).build();
+      if (elections.admits(request)) {
+        var _ = ((RaftServerProtocol) division).requestVote(request);
+      }
+      return isLeader();
+    }
+  }
+
+  boolean isLeader() {
+    return division.getInfo().isLeader();
+  }
+
   /** Has a leader believe, until their next answers, that its followers last answered long ago. */
-  @SuppressWarnings("unchecked")
   void forgetAnswers() {
+    backdateAnswers(1000, 1000);
+  }
+
+  @SuppressWarnings("unchecked")
+  private void backdateAnswers(long... silences) {
     try {
+      int follower = 0;
       Object leader = leaderState();
       for (Object sender : leader == null ? List.of() : (Iterable<?>) follow(leader, "senders")) {
         ((AtomicReference<Timestamp>)
                 follow(((LogAppender) sender).getFollower(), "lastRpcResponseTime"))
-            .set(Timestamp.currentTime().addTimeMs(-1000));
+            .set(Timestamp.currentTime().addTimeMs(-silences[follower++]));
       }
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("Ratis has changed", e);
