@@ -496,7 +496,7 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [upgrade-test-and-old-changes](upgrade-test-and-old-changes.md): The upgrade from 0.4.0 fails one check, and so does 0.4.0 alone.
 - [bug-just-expired-post-enters](bug-just-expired-post-enters.md): A post that has only just expired enters results (open).
 - [bug-repeat-is-moved-up](bug-repeat-is-moved-up.md): A repeated match comes as `moved_up` (open).
-- [bug-paused-leader-steps-down](bug-paused-leader-steps-down.md): A leader on crowded cores steps down while another log node restarts (open).
+- [bug-paused-leader-steps-down](bug-paused-leader-steps-down.md): A leader on crowded cores steps down while another log node restarts.
 - [bug-swollen-batch-test-flaky](bug-swollen-batch-test-flaky.md): A test of swollen batches failed on a loaded machine.
 - [bug-full-link-starves-readers](bug-full-link-starves-readers.md): A backlog of fills made the store refuse what readers waited for.
 - [bug-stop-closes-unread-request](bug-stop-closes-unread-request.md): A stopping gateway closed connections with requests in them.

@@ -1,4 +1,4 @@
-# A leader on crowded cores steps down while another log node restarts (open)
+# A leader on crowded cores steps down while another log node restarts
 
 **Found by** a whole run of the tests. `RollingRestartIT` had one 503 among 50,213 writes, 20 s after its cluster had started.
 No write was lost.
@@ -7,14 +7,23 @@ No write was lost.
 next one did so after leading for 517 ms, and the third came 2.3 s later. One write waited 5.2 s, past the gateway's 5 s.
 `FiveLogsIT` went through over 100 terms when its nodes had one core between them, perhaps for the same cause.
 
-**Likely cause, from reading.** `Elections.shouldGiveUp` would have waited 1,500 ms both times. So it was Ratis's own check,
-which comes after 300 ms with nothing to do. `Elections` holds that off by giving it work, which has two gaps:
+**Cause.** `Elections.shouldGiveUp` would have waited 1,500 ms both times. But Ratis looks at the followers by itself, with its
+own time-out of 300 ms, on two occasions:
 
-- It gives none while it waits out a pause of its own, and on crowded cores that can be all the time.
-- After a pause of the whole process, Ratis's time has already run out. The leader's times of sending suggest such a pause.
+- When its leader has had nothing to do for that long. `Elections` held that off by giving it work, but gave none while it waited
+  out a pause of its own. After a pause of the whole process, Ratis's time had run out already.
+- At every pre-vote. A node that has just restarted asks for one, and so does a follower whose leader has paused. The first reading
+  of the code missed this; it is in `VoteContext.checkLeader`.
 
-**Not tried.** Giving work during the wait closes only the first gap. The second needs Ratis's longer time-out raised to the
-patience, with `Elections` making a deaf leader step down by itself. That time-out also paces votes, so the pauses in
-[log-write-pauses](log-write-pauses.md) must be measured again.
+**Fix.** A leader's queue of events now yields a look at the commits whenever it would have come up empty, so Ratis never finds
+itself idle, whatever runs first after a pause. A leader that is still being patient turns pre-votes away, which Ratis would
+have refused too had it not stepped down. So `Elections` alone says when a leader gives up, and its nudges every 10 ms are gone.
 
-**Test.** None yet. One could stop a follower, freeze the other two nodes for 600 ms, thaw the leader first, and demand the same term.
+**Not chosen.** Raising Ratis's time-out to the patience. It also paces votes, so every lost round would have cost up to 1.5 s.
+
+**Tests.** `ElectionsTest.aLeaderIsNotDeposedWhileItsOwnTimerCannotRun` and `aPreVoteDeposesALeaderOnlyWhenItsPatienceHasRunOut`,
+which both failed before. On real processes, with one log node down, the other two were frozen for 600 ms and thawed 100 ms apart,
+each first in turn. That cost an election in 13 of 15 tries before, and in none of 15 after.
+
+**Cost.** If a leader cannot be heard by its only follower, that follower's pre-vote now waits 1.5 s instead of 300 ms. No election
+could be won meanwhile, since it needs the leader's vote to arrive.
