@@ -493,7 +493,7 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-usage-error-repeats-token](bug-usage-error-repeats-token.md): A usage error repeated the token.
 - [bug-replaced-record-not-dead-lettered](bug-replaced-record-not-dead-lettered.md): A bad Kafka record that a later one replaced was not reported (open in part).
 - [bug-test-counts-class-loading](bug-test-counts-class-loading.md): A test of allocation counted the loading of classes.
-- [upgrade-test-and-old-changes](upgrade-test-and-old-changes.md): The upgrade from 0.4.0 fails one check, and so does 0.4.0 alone.
+- [upgrade-test-and-old-changes](upgrade-test-and-old-changes.md): The upgrade from 0.4.0 failed one check, for a bug of that release.
 - [bug-just-expired-post-enters](bug-just-expired-post-enters.md): A post that has only just expired enters results (open).
 - [bug-repeat-is-moved-up](bug-repeat-is-moved-up.md): A repeated match comes as `moved_up` (open).
 - [bug-paused-leader-steps-down](bug-paused-leader-steps-down.md): A leader on crowded cores steps down while another log node restarts.

@@ -1,4 +1,4 @@
-# The upgrade from 0.4.0 fails one check, and so does 0.4.0 alone
+# The upgrade from 0.4.0 failed one check, and so did 0.4.0 alone
 
 `UpgradeIT.theLastReleaseComesToThisOneAndFencesOnceFinalized` is run by hand, since it needs the last release. It had
 passed on `eb381ae2`. It then failed four times in a row with "progress passed a match that was not sent".
@@ -15,7 +15,11 @@ The first guess was that the new fixes had broken something, but `f28ec070` fail
 this promise by itself, as the changelog says: its `progress` passes the first matches of a subscription with `existing`,
 and it can lose a match of a result that has waited.
 
-**Not shown.** No single failure was traced to a node of 0.4.0, so a fault of mixed clusters could hide among them.
+**Traced.** A fifth run printed each miss. All six were subscriptions with `existing` whose first change the connection had not
+yet sent, and at each a gateway and a matcher of 0.4.0 were running. Two came when no other release was. Five were sent later on the
+same connection. None came after the last such node had stopped, and the second kind of miss did not show.
 
-The test is unchanged, and so it fails. A sound replacement would excuse only those two kinds of miss, and only until the
-last old node has gone. Until then it cannot join CI.
+**The test now** excuses that one kind, and only up to the position at which the last old gateway and matcher had been replaced. The
+second kind is not excused, so it may still fail a run. Every other run of the checker is as strict as before.
+
+**No fix is possible here**, since the code that sends the early `progress` is the old release's own.

@@ -91,6 +91,10 @@ class UpgradeIT {
       for (Path release : List.of(first, next)) {
         for (int number = 1; number <= 3; number++) {
           restart(machine(number), release);
+          if (number == 2) {
+            // Only a log node is left, and those have no part in a stream's progress.
+            load.history.oldReleaseThrough = load.changesProgress.getAsLong();
+          }
         }
       }
 

@@ -111,8 +111,9 @@ final class ChangePromises {
   /** A retried unsubscribe may stand anywhere after what was seen when it was first sent. */
   private void requireAdded(String id, long position) {
     Long endingNanos = truth.unsubscribeSentNanos.get(id);
-    if (truth.knows(id) && (endingNanos == null || position <= truth.seenBefore(endingNanos))) {
-
+    if (truth.knows(id)
+        && (endingNanos == null || position <= truth.seenBefore(endingNanos))
+        && !mayBePassedByOldRelease(id, position)) {
       Set<Long> sent = added.getOrDefault(id, Set.of());
       List<Known> held = truth.result(id, stream.after());
       verdict.expect(
@@ -123,5 +124,13 @@ final class ChangePromises {
           stream.after(),
           position);
     }
+  }
+
+  /** Release 0.4.0 lets a progress pass a subscription that waits for its first matches. */
+  private boolean mayBePassedByOldRelease(String id, long position) {
+    return position <= truth.history.oldReleaseThrough
+        && truth.subscribe(id).existing()
+        && truth.since(id) > stream.after()
+        && !added.containsKey(id);
   }
 }

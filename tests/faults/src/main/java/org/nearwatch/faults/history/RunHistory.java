@@ -150,6 +150,9 @@ public final class RunHistory {
   /** Answers that the API allows at no time. */
   public final Collection<String> surprises = new ConcurrentLinkedQueue<>();
 
+  /** No node of release 0.4.0 has served a later position than this. */
+  public volatile long oldReleaseThrough = -1;
+
   /** For setting a moment beside the time of a fault. */
   public Instant timeOfDay(long nanos) {
     return began.plusNanos(nanos - beganNanos).truncatedTo(ChronoUnit.MILLIS);
