@@ -21,9 +21,9 @@ Each round of the conversion finds 1,024 passed-over posts for each shard and su
 
 **Cost.** An amended subscription has a filter. The conversion was not timed again.
 
-## Still open: an upgrade in place
+## An upgrade in place
 
-It concerns subscriptions from before 0.4.0, in a cluster that has no store or got one from 0.4.0. `StoreFoundingIT.withoutAStoreOldSearchesGetTodaysSpellingsToo` shows it. These were weighed against the code, and none was built.
+It concerns subscriptions from before 0.4.0, in a cluster that has no store or got one from 0.4.0. These were weighed against the code, and the last was built.
 
 | option | obstacle |
 |---|---|
@@ -32,3 +32,18 @@ It concerns subscriptions from before 0.4.0, in a cluster that has no store or g
 | New posts carry the old spellings too | Each post would grow for good, and the old `½ zoll` is just `zoll` |
 | `restore` respells the groups' checkpoints | It leaves out upgrades in place. A group that is made again from a whole feed would get the old words back, and until `finalize`, so would a machine that 0.4.0 restores |
 | A record that gives one subscription new words | Sound, and the way to go. Routers must keep the old terms' boxes for copies that replay, an engine must end its batch at the record, and a give-up's remnant may not be rewound past it. Something must also read every subscribe to find the old ones |
+
+**Fix, with no store.** The record is a *respell*, of format level 2, and `nearwatch respell` writes it. The command copies the groups as a backup does, splits each subscription's typed keywords again, and sends what the engine lacks.
+
+| obstacle | answer |
+|---|---|
+| Routers must keep the old terms' boxes | A respell only adds. A later summary then has every term that a replaying copy needs. It also makes the record safe to send twice |
+| An engine must end its batch there | It pushes the earlier posts, replaces the subscription's block round the same result, and goes on |
+| A remnant may be rewound past it | Accepted. The remnant can then gain a post that came a little before the respell, and that mentions the keyword. All copies start from the same remnant |
+| Something must read every subscribe | A command, and not the matchers. They would need the splitter, and would read all their bodies again at every start, or need a format to say that they are done |
+
+A conversion let subscriptions with the same words share a mark. Two that were respelled at different positions can now differ about a post, so one of them then gets a mark of its own.
+
+**Tests.** `StoreFoundingIT.withoutAStoreOldSearchesGetTodaysSpellingsToo` was the known bug, and runs the command on real processes. `RespellTest`, `EngineSeedsTest.theyAreWithRespellsAmongThePosts`, `FencesTest.norHasOneARespell` and `AmendmentsTest.oneThatWasRespelledEarlier…`.
+
+**Cost.** One more step in an upgrade, with the disk and the traffic of a backup. It was not timed on a large cluster. A subscription keeps any false matches of its old spellings, such as "Zoll" for `½ zoll`, and `all` and `none` are not respelled.

@@ -21,7 +21,7 @@ import org.nearwatch.core.wire.WireWriter;
  * <p>Where the rules disagree about a subscription and a post, both get a <em>mark</em>, a word
  * that nobody can type. The subscription has it as a keyword if it holds the post, and in {@code
  * none} if it passed the post over. So no other pair is affected. Subscriptions that had the same
- * words share their marks, since the same posts matched them.
+ * words share their marks, since the same posts matched them, unless a respell parted them.
  */
 final class Amendments {
   private final Map<Long, String> holding = new HashMap<>();
@@ -40,6 +40,11 @@ final class Amendments {
 
   /** The post must match the subscription. Says whether that is news. */
   boolean require(long subscription, long kind, long post) {
+    if (ofPosts.getOrDefault(post, Set.of()).contains(passing.getOrDefault(subscription, ""))) {
+      // Another of its kind was respelled later, and passed this post over.
+      passing.put(subscription, "@s" + HexFormat.of().toHexDigits(subscription));
+      return true;
+    }
     return mark(holding, subscription, "@h" + HexFormat.of().toHexDigits(kind), post);
   }
 

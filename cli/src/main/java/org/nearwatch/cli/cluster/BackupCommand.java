@@ -14,7 +14,6 @@ import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.Keys;
 import org.nearwatch.core.cluster.NodeSpec;
@@ -24,7 +23,7 @@ import org.nearwatch.raft.Seed;
 import org.nearwatch.runtime.Durably;
 import org.nearwatch.runtime.NodeRuntime;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** {@code nearwatch backup}. */
@@ -39,27 +38,14 @@ public final class BackupCommand implements Callable<Integer> {
   @Parameters(paramLabel = "BACKUP", description = "A new or empty folder.")
   Path backup;
 
-  @Option(
-      names = "--cluster",
-      paramLabel = "FILE",
-      description = "The cluster's description (${DEFAULT-VALUE}).")
-  Path clusterFile = Path.of(".nearwatch", "description.json");
-
-  @Option(names = "--keys", paramLabel = "DIR", description = "The nodes' keys, if they have any.")
-  @Nullable Path keysDir;
-
-  @Option(
-      names = "--timeout",
-      paramLabel = "SECONDS",
-      description = "Give up after so long without progress (${DEFAULT-VALUE}).")
-  int timeoutSeconds = 300;
+  @Mixin CopyOptions options = new CopyOptions();
 
   @Override
   public Integer call() throws IOException {
-    ClusterFile description = ClusterFile.read(clusterFile);
+    ClusterFile description = ClusterFile.read(options.clusterFile);
     ClusterSpec cluster = description.toSpec();
     List<NodeSpec> logs = cluster.withRole(Role.LOG);
-    Keys keys = NodeCommand.keys(keysDir, logs.getFirst());
+    Keys keys = options.keys(cluster);
     try (Stream<Path> present = Files.list(Durably.createDirectories(backup))) {
       if (present.anyMatch(entry -> !entry.endsWith("lost+found"))) {
         throw new IOException(backup + " is not empty; give each backup a folder of its own");
@@ -70,7 +56,7 @@ public final class BackupCommand implements Callable<Integer> {
     BackupRun.Result copied;
     try (var runtime = new NodeRuntime(backup, keys, result::completeExceptionally)) {
       Env env = runtime.start(given -> given);
-      runtime.start(_ -> new BackupRun(env, cluster, timeoutSeconds * 1000L, result));
+      runtime.start(_ -> new BackupRun(env, cluster, options.timeoutMillis(), result));
       copied = result.join();
       List<String> logFiles = new ArrayList<>(copied.feed().finish());
       Seed.write(env.disk(), env.loop().random());

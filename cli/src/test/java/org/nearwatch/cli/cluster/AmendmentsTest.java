@@ -41,6 +41,20 @@ class AmendmentsTest {
     }
   }
 
+  @Test
+  void oneThatWasRespelledEarlierKeepsAPostThatAnotherOfItsKindPassedOver() {
+    amendments.forbid(OLD, 7, OLD_POST);
+    amendments.forbid(NEW, 7, OLD_POST);
+    amendments.forbid(NEW, 7, NEW_POST);
+
+    assertThat(amendments.require(OLD, 7, NEW_POST)).isTrue();
+    assertThat(amendments.forbid(OLD, 7, OLD_POST)).isTrue();
+
+    assertThat(finds(OLD, "red", OLD_POST)).isFalse();
+    assertThat(finds(OLD, "red", NEW_POST)).isTrue();
+    assertThat(finds(NEW, "red", NEW_POST)).isFalse();
+  }
+
   private boolean finds(long subscription, String spelling, long post) {
     var text = new Words();
     text.addField("Red E-Bike 36V");

@@ -96,9 +96,28 @@ public final class Engine {
     if (hasSpares() || batch.hasSpares()) {
       applyByTick(batch, picks);
     } else {
-      applyChanges(batch, picks, 0, picks.changeCount());
-      push(batch, picks, 0, picks.postCount(), Records.POST);
+      applyBetweenRespells(batch, picks);
     }
+  }
+
+  /** The posts before a respell must not meet its spellings, however the steps of a copy fall. */
+  private void applyBetweenRespells(RecordBatch batch, Picks picks) {
+    int firstChange = 0;
+    int post = 0;
+    for (int change = 0; change < picks.changeCount(); change++) {
+      if (batch.kind(picks.change(change)) == Records.RESPELL) {
+        int firstPost = post;
+        while (post < picks.postCount() && picks.post(post) < picks.change(change)) {
+          post++;
+        }
+        applyChanges(batch, picks, firstChange, change);
+        push(batch, picks, firstPost, post, Records.POST);
+        Respells.apply(store, summaries, batch, picks.change(change));
+        firstChange = change + 1;
+      }
+    }
+    applyChanges(batch, picks, firstChange, picks.changeCount());
+    push(batch, picks, post, picks.postCount(), Records.POST);
   }
 
   /**

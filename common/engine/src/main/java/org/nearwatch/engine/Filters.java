@@ -91,18 +91,28 @@ final class Filters {
 
   /** The facts of a record with so many fields of words, but for its owner. */
   static SubscribeFacts facts(byte[] page, int at, int fields) {
-    int from = Subscriptions.filtersFrom(page, at);
-    int length = Subscriptions.filtersLength(page, at);
-    int[] all = new int[length == 0 ? 0 : page[from + COUNT]];
-    Arrays.setAll(all, i -> Byte.toUnsignedInt(page[from + SIZES + i]));
     return new SubscribeFacts(
         Subscriptions.places(page, at) - Spares.k(page, at),
         Subscriptions.has(page, at, Subscriptions.EXISTING),
         ResultSlots.rank(Spares.cap(page, at)),
-        length == 0 || page[from] == 0 ? fields : page[from],
-        all,
+        keywords(page, at, fields),
+        all(page, at),
         NONE,
-        length == 0 ? NONE : where(page, at));
+        Subscriptions.filtersLength(page, at) == 0 ? NONE : where(page, at));
+  }
+
+  /** How many of a record's fields of words spell its keywords. */
+  static int keywords(byte[] page, int at, int fields) {
+    int from = Subscriptions.filtersFrom(page, at);
+    return Subscriptions.filtersLength(page, at) == 0 || page[from] == 0 ? fields : page[from];
+  }
+
+  /** As {@link SubscribeFacts#all}. */
+  static int[] all(byte[] page, int at) {
+    int from = Subscriptions.filtersFrom(page, at);
+    int[] all = new int[Subscriptions.filtersLength(page, at) == 0 ? 0 : page[from + COUNT]];
+    Arrays.setAll(all, i -> Byte.toUnsignedInt(page[from + SIZES + i]));
+    return all;
   }
 
   /** The {@link Where} of a part, which may be empty. */

@@ -136,11 +136,7 @@ final class Store {
 
   /** A record with spares as a subscribe, with no owner or body. */
   byte[] subscribeOf(byte[] page, int at) {
-    int from = Subscriptions.keywordsFrom(page, at);
-    byte[] words =
-        Subscriptions.has(page, at, Subscriptions.SPELLED)
-            ? Arrays.copyOfRange(page, from, from + Subscriptions.keywordsLength(page, at))
-            : listWords(page, at);
+    byte[] words = words(page, at);
     return Records.subscribe(
         Subscriptions.latE7(page, at),
         Subscriptions.lonE7(page, at),
@@ -148,6 +144,29 @@ final class Store {
         words,
         Filters.facts(page, at, Records.countFields(words, 0, words.length)),
         new byte[0]);
+  }
+
+  /** The spellings of a record's keywords, and then those of its filters. */
+  byte[] words(byte[] page, int at) {
+    int from = Subscriptions.keywordsFrom(page, at);
+    return Subscriptions.has(page, at, Subscriptions.SPELLED)
+        ? Arrays.copyOfRange(page, from, from + Subscriptions.keywordsLength(page, at))
+        : listWords(page, at);
+  }
+
+  /** Puts a batch's only subscribe in place of a record with no spares, whose result it keeps. */
+  void replace(int record, RecordBatch subscribe, Summaries summaries) {
+    byte[] page = subscriptions.arena.page(record);
+    byte[] old =
+        Arrays.copyOfRange(
+            page, Arena.at(record), Subscriptions.resultsEnd(page, Arena.at(record)));
+    remove(record);
+    int added = add(subscribe, 0);
+    page = subscriptions.arena.page(added);
+    summaries.noteWidened(this, page, Arena.at(added));
+    Subscriptions.takeResult(page, Arena.at(added), old);
+    tighten(added, summaries);
+    filters.resize(added, summaries);
   }
 
   /** Fits all of a record's balls to its reach, as they must be at once when that has grown. */

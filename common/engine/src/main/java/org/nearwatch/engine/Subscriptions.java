@@ -185,6 +185,13 @@ final class Subscriptions {
     return enrol(record);
   }
 
+  /** Gives a record the result and the watchers of one with as many places, and no spares. */
+  static void takeResult(byte[] page, int at, byte[] old) {
+    System.arraycopy(old, RESULTS, page, at + RESULTS, resultsEnd(old, 0) - RESULTS);
+    setFilled(page, at, filled(old, 0));
+    page[at + FLAGS] = (byte) (page[at + FLAGS] | (old[FLAGS] & (WATCHED | CHANGED)));
+  }
+
   private int enrol(int record) {
     byPosition.add(hash(position(arena.page(record), Arena.at(record))), record);
     count(arena.page(record), Arena.at(record), 1);

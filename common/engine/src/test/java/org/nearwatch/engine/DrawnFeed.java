@@ -46,7 +46,8 @@ final class DrawnFeed {
 
   private record Hit(double rank, Post post) {}
 
-  private record Search(Place at, double cap, Predicate<Post> filter, TreeSet<Hit> hits) {
+  private record Search(
+      Place at, double cap, Set<String> any, Predicate<Post> filter, TreeSet<Hit> hits) {
     void offer(Post post) {
       if (filter.test(post)) {
         double rank = Sphere.rank(at.latE7, at.lonE7, post.at.latE7, post.at.lonE7);
@@ -78,9 +79,9 @@ final class DrawnFeed {
   private final Map<Long, Search> searches = new TreeMap<>();
   private long position;
 
-  DrawnFeed(Random random) {
+  DrawnFeed(Random random, boolean mayHaveStore) {
     this.random = random;
-    hasStore = chance(67);
+    hasStore = mayHaveStore && chance(67);
     vocabulary = oneOf(6, 20, 150, 600);
     values = oneOf(20, 45, 100, 400);
     mostWords = oneOf(2, 5, 30, 60);
@@ -139,10 +140,21 @@ final class DrawnFeed {
     }
     Comparator<Hit> nearestFirst =
         Comparator.comparingDouble(Hit::rank).thenComparingLong(hit -> hit.post.position);
-    Search search = new Search(at, cap, filter, new TreeSet<>(nearestFirst));
+    Search search = new Search(at, cap, any, filter, new TreeSet<>(nearestFirst));
     searches.put(position, search);
     if (existing) {
       live.forEach(search::offer);
+    }
+  }
+
+  void respell(SubscriptionKey key) {
+    if (search(key.position()).any.size() < Records.MAX_SPELLINGS / 2) {
+      Set<String> more = words(1 + random.nextInt(3));
+      search(key.position()).any.addAll(more);
+      int index = batch.add(++position, Records.respell(key, join("\n", more)));
+      for (int term = batch.firstTerm(index); term < batch.firstTerm(index + 1); term++) {
+        boxes.put(batch.term(term), Box.EVERYWHERE);
+      }
     }
   }
 

@@ -29,10 +29,17 @@ class EngineSeedsTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void bothCopiesAreExactAndHaveEqualReaches(long seed) {
-    new Trial(new Random(Terms.mix(seed))).run();
+    new Trial(new Random(Terms.mix(seed)), /* respells= */ false).run();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theyAreWithRespellsAmongThePosts(long seed) {
+    new Trial(new Random(Terms.mix(-seed)), /* respells= */ true).run();
   }
 
   private static final class Trial {
+    private final boolean respells;
     private final Random random;
     private final DrawnFeed feed;
     private final int subscriptions;
@@ -47,9 +54,10 @@ class EngineSeedsTest {
 
     private Engine other = new Engine();
 
-    Trial(Random random) {
+    Trial(Random random, boolean respells) {
+      this.respells = respells;
       this.random = random;
-      feed = new DrawnFeed(random);
+      feed = new DrawnFeed(random, /* mayHaveStore= */ !respells);
       subscriptions = feed.oneOf(10, 60, 300, 1200);
       postsATick = feed.oneOf(5, 40, 300);
       livePosts = feed.oneOf(100, 600, 3000);
@@ -88,6 +96,9 @@ class EngineSeedsTest {
           posts--;
         } else {
           feed.subscribe();
+        }
+        if (respells && leaving < all.size() && feed.chance(10)) {
+          feed.respell(source.key(all.get(random.nextInt(leaving, all.size()))));
         }
       }
     }

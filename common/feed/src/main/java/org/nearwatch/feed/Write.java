@@ -33,8 +33,8 @@ public final class Write {
   private boolean hasNewId;
 
   /**
-   * @param record a post, subscribe, unsubscribe, widen, fill, {@link Edit} or {@link SourceClaim};
-   *     it is not copied
+   * @param record a post, subscribe, unsubscribe, respell, widen, fill, {@link Edit} or {@link
+   *     SourceClaim}; it is not copied
    * @param retryKey a post's id, or a subscribe's or an edit's key, which are separate name spaces.
    *     A second write with this key is a duplicate if its record is the same, and otherwise a
    *     conflict.

@@ -27,7 +27,7 @@ final class CheckedWrites {
   private final int count;
   private boolean adds;
   private boolean ends;
-  private boolean hasClaim;
+  private boolean needsLevel2;
 
   /**
    * Reads a request from past its id.
@@ -54,8 +54,8 @@ final class CheckedWrites {
     return count == 0;
   }
 
-  boolean hasClaim() {
-    return hasClaim;
+  boolean needsLevel2() {
+    return needsLevel2;
   }
 
   /** A plan always fits: dropping a dead matcher's copies is what lets the feed be trimmed. */
@@ -72,7 +72,7 @@ final class CheckedWrites {
     boolean brings = brings(data, at, length);
     adds |= brings;
     ends |= !brings;
-    hasClaim |= Records.kind(data, at) == Records.CLAIM;
+    needsLevel2 |= data[at] == Records.CLAIM || data[at] == Records.RESPELL;
   }
 
   /** Whether a write brings a post or a subscription. Others end one, or keep results whole. */

@@ -354,7 +354,7 @@ final class EntryBatcher {
         // A detour from before the finalize. The next one will speak the level's version.
         link.close();
         onClosed(link);
-      } else if (!fences && writes.hasClaim()) {
+      } else if (!fences && writes.needsLevel2()) {
         // No entry may hold it until this node has applied the finalize that its writer has seen.
         link.send(new WireWriter().u8(Reply.BUSY.ordinal()).varint(id));
       } else if (!writes.fit(space)) {

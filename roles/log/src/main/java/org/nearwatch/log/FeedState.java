@@ -448,6 +448,8 @@ final class FeedState {
       case Records.REPOST -> storeRepost(key, check, digest, Edit.read(data, at, length));
       case Records.CLAIM -> storeClaim(key, check, digest, SourceClaim.read(data, at, length));
       case Records.WIDEN, Records.FILL -> storeRefill(key, check, data, at, length);
+      case Records.RESPELL ->
+          storedIf(!plan.hasStore() && storeStamped(key, check, digest, data, at, length, closed));
       default -> storedIf(storeStamped(key, check, digest, data, at, length, closed));
     };
   }

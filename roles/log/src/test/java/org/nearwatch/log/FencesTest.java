@@ -21,6 +21,8 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.plan.Step;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.FeedWriter;
@@ -204,6 +206,16 @@ class FencesTest {
     assertThat(entries).noneMatch(Entry::hasWrites);
     assertThat(statuses(under("a", 1000))).containsExactly(STORED);
     assertThat(entries).allMatch(entry -> new String(entry, UTF_8).contains("feed-entry\3"));
+  }
+
+  @Test
+  void norHasOneARespell() {
+    List<byte[]> entries = new ArrayList<>();
+    log.consensus().witness((_, entry) -> entries.add(entry));
+    byte[] respell = Records.respell(new SubscriptionKey(1, 0, 0, 0, 0), "a".getBytes(UTF_8));
+
+    assertThat(statuses(new Write(respell, null))).containsExactly(UNKNOWN);
+    assertThat(entries).noneMatch(Entry::hasWrites);
   }
 
   @Test

@@ -30,7 +30,8 @@ final class History {
 
   private record Listing(long position, int latE7, int lonE7, String word, byte[] record) {}
 
-  private record Wish(String word, int k) {}
+  /** Each of its words, and the position after which posts with it count. */
+  private record Wish(Map<String, Long> words, int k) {}
 
   private final Supplier<FeedWriter> writer;
   private final RandomGenerator random;
@@ -48,9 +49,14 @@ final class History {
   }
 
   void post() {
-    int lat = coordinate();
-    int lon = coordinate();
-    String word = word();
+    post(coordinate(), coordinate(), word());
+  }
+
+  void post(String word) {
+    post(coordinate(), coordinate(), word);
+  }
+
+  private void post(int lat, int lon, String word) {
     byte[] body = new byte[100];
     random.nextBytes(body);
     byte[] record = Records.post(lat, lon, word.getBytes(UTF_8), body);
@@ -93,8 +99,9 @@ final class History {
   }
 
   private void subscribe(List<SubscriptionKey> into, int bodyBytes) {
-    Wish wish = new Wish(word(), 1 + random.nextInt(5));
-    byte[] keyword = wish.word().getBytes(UTF_8);
+    String word = word();
+    Wish wish = new Wish(new HashMap<>(Map.of(word, 0L)), 1 + random.nextInt(5));
+    byte[] keyword = word.getBytes(UTF_8);
     append(
         Records.subscribe(coordinate(), coordinate(), wish.k(), keyword, new byte[bodyBytes]),
         at -> {
@@ -109,6 +116,12 @@ final class History {
     if (passing.size() > 20) {
       append(Records.unsubscribe(passing.removeFirst()), _ -> {});
     }
+  }
+
+  void respell(SubscriptionKey key, String spelling) {
+    append(
+        Records.respell(key, spelling.getBytes(UTF_8)),
+        at -> wishes.get(key).words().putIfAbsent(spelling, at.position()));
   }
 
   /** Ends a standing subscription after all. */
@@ -175,7 +188,8 @@ final class History {
     Wish wish = wishes.get(key);
     List<Listing> nearest =
         posts.subMap(key.position(), false, position, true).values().stream()
-            .filter(post -> post.word().equals(wish.word()))
+            .filter(
+                post -> post.position() > wish.words().getOrDefault(post.word(), Long.MAX_VALUE))
             .sorted(
                 Comparator.comparingDouble(
                     post -> Sphere.rank(key.latE7(), key.lonE7(), post.latE7(), post.lonE7())))

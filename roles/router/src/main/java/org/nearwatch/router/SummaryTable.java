@@ -177,16 +177,16 @@ public final class SummaryTable {
           (position, data, at, length) -> {
             byte kind = length == 0 ? 0 : Records.kind(data, at);
             Summary summary =
-                kind == Records.SUBSCRIBE || kind == Records.WIDEN
+                kind == Records.SUBSCRIBE || kind == Records.RESPELL || kind == Records.WIDEN
                     ? byGroup.get(Records.group(data, at))
                     : null;
             if (summary == null || !summary.readsOnFrom(previous, start)) {
               return;
             }
-            if (kind == Records.SUBSCRIBE) {
-              readSubscribe(summary, position, data, at);
-            } else {
+            if (kind == Records.WIDEN) {
               readWiden(summary, position, Widen.read(data, at, length));
+            } else {
+              readKeywords(summary, position, data, at);
             }
           });
     }
@@ -243,7 +243,7 @@ public final class SummaryTable {
     return !steps.isEmpty() && steps.stream().anyMatch(step -> step.retires(group));
   }
 
-  private static void readSubscribe(Summary summary, long position, byte[] data, int at) {
+  private static void readKeywords(Summary summary, long position, byte[] data, int at) {
     long box =
         Records.hasFacts(data, at)
             ? Box.ofCircle(

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.faults.record.ApiJson;
-import org.nearwatch.testkit.KnownBug;
 
 /** The backups of releases that had no store, restored onto store nodes. */
 class StoreFoundingIT {
@@ -104,15 +103,24 @@ class StoreFoundingIT {
   }
 
   @Test
-  @KnownBug(
-      value = "without a new store, a subscription keeps the spellings of its release",
-      failsWith = "the keywords of old searches that differ from new ones")
   void withoutAStoreOldSearchesGetTodaysSpellingsToo() throws Exception {
     Path dir = unpack("backup-words-0.3.0");
     Files.writeString(
         dir.resolve(StoredClusterIT.DESCRIPTION), Cluster.description(Cluster.PORT, ""));
     run(nearwatch(restore(dir)));
+    List<JsonNode> results = results(dir);
+    List<String> respell =
+        List.of("respell", "--cluster=" + dir.resolve(StoredClusterIT.DESCRIPTION));
     try (var cluster = start(dir)) {
+      cluster.awaitHealthy();
+      assertThat(BackupIT.refusal(respell)).contains("run `nearwatch finalize` first");
+      cluster.insist("POST", "/v1/cluster/finalize", "");
+
+      assertThat(run(nearwatch(respell))).containsPattern("respelled [1-9]");
+
+      assertThat(run(nearwatch(respell))).contains("respelled 0 of " + results.size());
+      assertThat(matches(cluster, results, 0))
+          .containsExactlyElementsOf(results.stream().map(each -> each.get("matches")).toList());
       assertOldSearchesFindWhatNewOnesDo(cluster, dir);
     }
   }

@@ -234,7 +234,7 @@ public final class RecordBatch {
     if (Records.isPostOrRemove(data, at) && !PostFacts.isOverdue(data, at)) {
       int from = Records.wordsFrom(data, at);
       return finder.find(position, data, from, Records.wordsTo(data, at), mostTerms);
-    } else if (Records.kind(data, at) == Records.SUBSCRIBE) {
+    } else if (Records.bringsKeywords(data, at)) {
       addKeywords(data, Records.wordsFrom(data, at), Records.wordsTo(data, at));
       if (learns) {
         phrases.addKeywordsOf(data, at);

@@ -17,16 +17,18 @@ import org.nearwatch.core.wire.WireWriter;
  *   long post    kind  lat  lon  0xffff  line feed  wordsLength:4  words  [facts]  body
  *   subscribe    kind  lat  lon  anchor  lane  group  k:1  wordsLength:2  words  [facts]  body
  *   unsubscribe  kind  lat  lon  anchor  lane  group  subscription's position:8
+ *   respell      as a subscribe to the end of the words, with k 0, then subscription's position:8
  *   plan         kind  a PlanChange
  *   remove       as its post to the end of the words, then a {@link Removal}
  *   widen, fill  kind  group:4, then see {@link Widen} and {@link Fill}
  *   note         kind, or a {@link Renewal}
  * </pre>
  *
- * <p>The log fills in a subscribe's anchor and lane, and the group of both it and an unsubscribe.
- * The words are as {@link Terms} describes. A bit of the kind's byte says that {@link PostFacts} or
- * {@link SubscribeFacts} follow them, after a length of two bytes. Only gateways read a body, but
- * for a post's {@link #id}. A bare note only takes a position, at which the log keeps an answer.
+ * <p>The log fills in a subscribe's anchor and lane, and the group of it, of an unsubscribe and of
+ * a respell. The words are as {@link Terms} describes. A bit of the kind's byte says that {@link
+ * PostFacts} or {@link SubscribeFacts} follow them, after a length of two bytes. Only gateways read
+ * a body, but for a post's {@link #id}. A bare note only takes a position, at which the log keeps
+ * an answer.
  *
  * <p>The accessors take the record's offset, and trust a record that {@link #check} has passed.
  */
@@ -48,6 +50,14 @@ public final class Records {
 
   /** Only on the way to the log, which makes a post and removes of it. */
   public static final byte REPOST = 11;
+
+  /**
+   * Gives a subscription further spellings of its keywords, for the posts that follow. Only a feed
+   * with no store has it, from {@link #RESPELL_LEVEL}.
+   */
+  public static final byte RESPELL = 12;
+
+  public static final int RESPELL_LEVEL = 2;
 
   public static final int MAX_K = 20;
   public static final int MAX_KEYWORDS = 5;
@@ -171,6 +181,14 @@ public final class Records {
     return out.i32(0).i64(key.position()).array();
   }
 
+  public static byte[] respell(SubscriptionKey key, byte[] spellings) {
+    byte[] target = new WireWriter().i64(key.position()).toBytes();
+    byte[] record = subscribe(key.latE7(), key.lonE7(), 0, spellings, target);
+    record[0] = RESPELL;
+    stamp(record, 0, key.anchor(), key.lane(), 0);
+    return record;
+  }
+
   private static byte[] finish(WireWriter out, byte[] words, byte[] body) {
     if (words.length > MAX_WORDS_BYTES) {
       throw new IllegalArgumentException(words.length + " bytes of words do not fit in a record");
@@ -178,7 +196,7 @@ public final class Records {
     return out.u16(words.length).raw(words, 0, words.length).raw(body, 0, body.length).array();
   }
 
-  /** Writes the log's decisions into a subscribe or an unsubscribe. */
+  /** Writes the log's decisions into a subscribe, an unsubscribe or a respell. */
   public static void stamp(byte[] data, int at, int anchor, int lane, int group) {
     Bytes.setInt(data, at + ANCHOR, anchor);
     Bytes.setU16(data, at + LANE, lane);
@@ -194,6 +212,11 @@ public final class Records {
     return kind(data, at) == POST || data[at] == REMOVE;
   }
 
+  /** Whether its words are keywords that its group seeks from here on. */
+  public static boolean bringsKeywords(byte[] data, int at) {
+    return kind(data, at) == SUBSCRIBE || data[at] == RESPELL;
+  }
+
   public static boolean hasFacts(byte[] data, int at) {
     return (data[at] & HAS_FACTS) != 0;
   }
@@ -206,7 +229,7 @@ public final class Records {
     return Bytes.getInt(data, at + LON);
   }
 
-  /** The group of a subscribe, an unsubscribe, a widen or a fill. */
+  /** The group of a subscribe, an unsubscribe, a respell, a widen or a fill. */
   public static int group(byte[] data, int at) {
     return Bytes.getInt(data, at + (data[at] == WIDEN || data[at] == FILL ? GROUP_OF_MANY : GROUP));
   }
@@ -215,17 +238,15 @@ public final class Records {
     return data[at + K];
   }
 
-  /** The position of the subscription that an unsubscribe ends. */
+  /** The position of the subscription that an unsubscribe or a respell names. */
   public static long target(byte[] data, int at) {
-    return Bytes.getLong(data, at + TARGET);
+    return Bytes.getLong(data, data[at] == RESPELL ? wordsTo(data, at) : at + TARGET);
   }
 
-  /**
-   * The key of a subscribe at {@code position}, or of the subscription that an unsubscribe ends.
-   */
+  /** The key of a subscribe at {@code position}, or of a record's {@link #target}. */
   public static SubscriptionKey key(byte[] data, int at, long position) {
     return new SubscriptionKey(
-        data[at] == UNSUBSCRIBE ? target(data, at) : position,
+        data[at] == UNSUBSCRIBE || data[at] == RESPELL ? target(data, at) : position,
         latE7(data, at),
         lonE7(data, at),
         Bytes.getInt(data, at + ANCHOR),
@@ -308,6 +329,7 @@ public final class Records {
                   && factsFit(data, at, length)
                   && SubscribeFacts.areSound(data, at);
           case UNSUBSCRIBE -> length == UNSUBSCRIBE_LENGTH && hasPlace(data, at);
+          case RESPELL -> isRespell(data, at, length);
           case REMOVE -> isWorded(data, at, length) && Removal.isSound(data, at, length);
           case WIDEN -> !Widen.read(data, at, length).entries().isEmpty();
           case FILL -> !Fill.read(data, at, length).entries().isEmpty();
@@ -333,6 +355,14 @@ public final class Records {
         && k(data, at) >= 1
         && k(data, at) <= MAX_K
         && countFields(data, wordsFrom(data, at), wordsTo(data, at)) <= mostTerms
+        && hasPlace(data, at);
+  }
+
+  private static boolean isRespell(byte[] data, int at, int length) {
+    return length >= SUBSCRIBE_WORDS
+        && wordsTo(data, at) + Long.BYTES == at + length
+        && k(data, at) == 0
+        && countFields(data, wordsFrom(data, at), wordsTo(data, at)) <= MAX_SPELLINGS
         && hasPlace(data, at);
   }
 

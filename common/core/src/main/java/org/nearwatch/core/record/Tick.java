@@ -112,9 +112,9 @@ public record Tick(
   }
 
   /**
-   * This tick with only what changes who wants which posts: a plan record, or the widens, and the
-   * subscribes without their bodies. Every other record is empty. The checksums are still the whole
-   * tick's.
+   * This tick with only what changes who wants which posts: a plan record, or the widens and
+   * respells, and the subscribes without their bodies. Every other record is empty. The checksums
+   * are still the whole tick's.
    */
   public Tick outline() {
     if (isHeartbeat() || isPlan()) {
@@ -126,7 +126,7 @@ public record Tick(
           int kept =
               switch (Records.kind(bytes, at)) {
                 case Records.SUBSCRIBE -> Records.bodyFrom(bytes, at) - at;
-                case Records.WIDEN -> size;
+                case Records.WIDEN, Records.RESPELL -> size;
                 default -> 0;
               };
           out.bytes(bytes, at, kept);

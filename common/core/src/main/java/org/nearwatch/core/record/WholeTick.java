@@ -154,7 +154,7 @@ public final class WholeTick {
     Phrases all = own.get();
     tick.forEach(
         (_, data, at, _) -> {
-          if (Records.kind(data, at) == Records.SUBSCRIBE) {
+          if (Records.bringsKeywords(data, at)) {
             all.addKeywordsOf(data, at);
           }
         });

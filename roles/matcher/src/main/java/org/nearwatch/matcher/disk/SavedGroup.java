@@ -78,7 +78,7 @@ public final class SavedGroup {
   private void apply(Tick tick, Engine engine, Phrases phrases, RecordBatch batch) {
     tick.forEach(
         (_, data, at, _) -> {
-          if (Records.kind(data, at) == Records.SUBSCRIBE && concerns(data, at)) {
+          if (Records.bringsKeywords(data, at) && concerns(data, at)) {
             phrases.addKeywordsOf(data, at);
           }
         });
@@ -91,9 +91,11 @@ public final class SavedGroup {
     }
   }
 
-  /** A feed with no store has only posts, subscribes and unsubscribes. */
+  /** A feed with no store has only posts, notes, and records that name their group. */
   private boolean concerns(byte[] data, int at) {
-    return Records.kind(data, at) == Records.POST || Records.group(data, at) == checkpoint.group();
+    return Records.kind(data, at) == Records.POST
+        || (Records.kind(data, at) != Records.NOTE
+            && Records.group(data, at) == checkpoint.group());
   }
 
   /** Begins to read the bodies at those of these positions that the checkpoint names. */

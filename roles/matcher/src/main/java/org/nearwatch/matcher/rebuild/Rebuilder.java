@@ -295,7 +295,7 @@ public final class Rebuilder {
     }
 
     private void learn(long position, byte[] data, int at, int length) {
-      if (Records.kind(data, at) == Records.SUBSCRIBE && ownerOf(data, at, position) != null) {
+      if (Records.bringsKeywords(data, at) && ownerOf(data, at, position) != null) {
         phrases.addKeywordsOf(data, at);
       }
     }
@@ -324,7 +324,8 @@ public final class Rebuilder {
     }
 
     private boolean hasOwner(int record) {
-      return batch.kind(record) == Records.SUBSCRIBE || batch.kind(record) == Records.UNSUBSCRIBE;
+      return Records.bringsKeywords(batch.array(record), batch.offset(record))
+          || batch.kind(record) == Records.UNSUBSCRIBE;
     }
 
     private boolean isFor(Group group, int record) {
@@ -355,7 +356,10 @@ public final class Rebuilder {
       engine.apply(batch, picks, picks.length);
     }
 
-    /** The part that a subscribe or an unsubscribe goes to. A seed may have one that reads lost. */
+    /**
+     * The part that a subscribe, a respell or an unsubscribe goes to. A seed may have one that
+     * reads lost.
+     */
     private @Nullable Part ownerOf(byte[] data, int at, long position) {
       SubscriptionKey key = Records.key(data, at, position);
       Group group = plan.locate(key);
