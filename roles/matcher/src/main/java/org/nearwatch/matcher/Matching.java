@@ -147,7 +147,7 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
         new DeliveryServer(
             env,
             borrower,
-            new StorePast(loop, store::past, refills::areLate),
+            new StorePast(loop, store::past, refills::strain),
             room.heap().requests());
     delivery.overdue().goBy(new CheckedClock(env, cluster)::hasPassed);
     room.countRequests(delivery::requests);
