@@ -76,7 +76,7 @@ public final class NearwatchSinkTask extends SinkTask {
     fields = settings.postFields();
     client = settings.connect(patience);
     ownership = PartitionOwnership.of(context);
-    var sources = new Sources(client, settings.sourcePrefix());
+    var sources = new TopicSources(client, settings.sourcePrefix());
     counts = settings.getBoolean(SinkSettings.CHECKS_PARTITIONS) ? ownership.counts(sources) : null;
     claims = new PartitionClaims(sources, ownership, counts);
   }

@@ -43,11 +43,12 @@ final class PartitionClaims {
   private final Nearwatch client;
   private final PartitionOwnership ownership;
   private final Map<TopicPartition, Claim> held = new HashMap<>();
-  private final Sources sources;
+  private final TopicSources sources;
   private final @Nullable PartitionCounts counts;
   private boolean hasWarned;
 
-  PartitionClaims(Sources sources, PartitionOwnership ownership, @Nullable PartitionCounts counts) {
+  PartitionClaims(
+      TopicSources sources, PartitionOwnership ownership, @Nullable PartitionCounts counts) {
     this.sources = sources;
     this.counts = counts;
     client = sources.client();

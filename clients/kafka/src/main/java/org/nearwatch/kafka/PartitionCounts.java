@@ -35,13 +35,13 @@ final class PartitionCounts {
 
   private final Consumer<?, ?> consumer;
   private final PartitionOwnership ownership;
-  private final Sources sources;
+  private final TopicSources sources;
   private final Map<String, Integer> counts = new HashMap<>();
   private final Map<TopicPartition, Counted> counted = new HashMap<>();
   private final Map<String, TopicGrowth> topics = new HashMap<>();
   private long nextListingNanos = System.nanoTime();
 
-  PartitionCounts(Consumer<?, ?> consumer, PartitionOwnership ownership, Sources sources) {
+  PartitionCounts(Consumer<?, ?> consumer, PartitionOwnership ownership, TopicSources sources) {
     this.consumer = consumer;
     this.ownership = ownership;
     this.sources = sources;

@@ -74,7 +74,7 @@ final class PartitionOwnership {
     return new TopicPartition(record.originalTopic(), record.originalKafkaPartition());
   }
 
-  PartitionCounts counts(Sources sources) {
+  PartitionCounts counts(TopicSources sources) {
     return new PartitionCounts(consumer, this, sources);
   }
 

@@ -6,7 +6,7 @@ import java.util.UUID;
 import org.nearwatch.client.Nearwatch;
 
 /** The sources by which the cluster remembers who has read a topic. */
-record Sources(Nearwatch client, String prefix) {
+record TopicSources(Nearwatch client, String prefix) {
   /** It leaves out the connector's name, so a connector also fences one that it replaces. */
   String of(String topic, Object part) {
     return "kafka:" + UUID.nameUUIDFromBytes((prefix + topic).getBytes(UTF_8)) + ":" + part;
