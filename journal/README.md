@@ -642,6 +642,7 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-kafka-map-keys](bug-kafka-map-keys.md): The sink mangled a map's keys, and numbers in text.
 - [bug-kafka-merged-topics](bug-kafka-merged-topics.md): A rebalance during an outage skipped records of merged topics.
 - [bug-kafka-old-connector](bug-kafka-old-connector.md): A replaced Kafka connector wrote over its successor.
+- [bug-kafka-ungrown-topic-refused](bug-kafka-ungrown-topic-refused.md): The sink refused topics that had never grown.
 - [bug-kafka-wide-poll](bug-kafka-wide-poll.md): A poll of over 200 partitions stopped the sink.
 - [bug-live-post-missed-behind-prefix](bug-live-post-missed-behind-prefix.md): Behind a path prefix, the clients said that a live post was absent.
 - [bug-page-takes-prices-for-text](bug-page-takes-prices-for-text.md): The live page took `1,200` for text.

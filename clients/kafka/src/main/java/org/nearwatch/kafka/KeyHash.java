@@ -10,7 +10,10 @@ import org.apache.kafka.common.utils.Utils;
 enum KeyHash {
   JAVA,
   LIBRDKAFKA,
-  SARAMA;
+  SARAMA,
+  /** As many custom partitioners do. Among two partitions it equals {@link #JAVA}. */
+  JAVA_ABSOLUTE,
+  SARAMA_REFERENCE;
 
   /** What a plain serializer makes of a key. Connect does not show the bytes that it read. */
   static byte[] bytesOf(Object key) {
@@ -27,17 +30,18 @@ enum KeyHash {
   long of(byte[] key) {
     return switch (this) {
       case JAVA -> Utils.murmur2(key) & Integer.MAX_VALUE;
+      case JAVA_ABSOLUTE -> Math.abs((long) Utils.murmur2(key));
       case LIBRDKAFKA -> {
         var crc = new CRC32();
         crc.update(key);
         yield crc.getValue();
       }
-      case SARAMA -> {
+      case SARAMA, SARAMA_REFERENCE -> {
         int fnv1a = 0x811c9dc5;
         for (byte each : key) {
           fnv1a = (fnv1a ^ (each & 0xff)) * 0x01000193;
         }
-        yield Math.abs((long) fnv1a);
+        yield this == SARAMA ? Math.abs((long) fnv1a) : fnv1a & Integer.MAX_VALUE;
       }
     };
   }

@@ -77,7 +77,7 @@ public final class NearwatchSinkTask extends SinkTask {
     client = settings.connect(patience);
     ownership = PartitionOwnership.of(context);
     var sources = new TopicSources(client, settings.sourcePrefix());
-    counts = settings.getBoolean(SinkSettings.CHECKS_PARTITIONS) ? ownership.counts(sources) : null;
+    counts = settings.getBoolean(SinkSettings.CHECKS_PARTITIONS) ? ownership.counts(sources, settings.getInt(SinkSettings.PARTITIONS)) : null;
     claims = new PartitionClaims(sources, ownership, counts);
   }
 

@@ -22,7 +22,7 @@ import org.apache.kafka.connect.sink.SinkRecord;
  * Refuses a topic whose count of partitions has changed, since that moves keys and ends their
  * order. Kafka keeps no history of the count. So the first one is kept with the connector's
  * offsets, which outlast a restore, and in the cluster, which outlasts a rewind. For the time
- * before either, there is only {@link TopicGrowth}. See journal/bug-kafka-grown-topic.md.
+ * before either, there is the operator's word, or else {@link TopicGrowth}. See journal/bug-kafka-grown-topic.md.
  */
 final class PartitionCounts {
   private static final Duration WAIT = Duration.ofSeconds(15);
@@ -36,12 +36,17 @@ final class PartitionCounts {
   private final Consumer<?, ?> consumer;
   private final PartitionOwnership ownership;
   private final TopicSources sources;
+
+  /** The count that the operator vouches for, or 0. */
+  private final int declared;
+
   private final Map<String, Integer> counts = new HashMap<>();
   private final Map<TopicPartition, Counted> counted = new HashMap<>();
   private final Map<String, TopicGrowth> topics = new HashMap<>();
   private long nextListingNanos = System.nanoTime();
 
-  PartitionCounts(Consumer<?, ?> consumer, PartitionOwnership ownership, TopicSources sources) {
+  PartitionCounts(Consumer<?, ?> consumer, PartitionOwnership ownership, TopicSources sources, int declared) {
+    this.declared = declared;
     this.consumer = consumer;
     this.ownership = ownership;
     this.sources = sources;
@@ -64,17 +69,16 @@ final class PartitionCounts {
       ownership.readNotes(ownership.partitions());
       for (TopicPartition each : ownership.partitions()) {
         int count = countOf(each.topic());
-        if (ownership.firstCount(each, count) != count) {
+        if (declared > 0 && declared != count) {
+          throw TopicGrowth.refusal(
+              "%s has %d partitions, but %s is %d".formatted(each.topic(), count, SinkSettings.PARTITIONS, declared));
+        } else if (ownership.firstCount(each, count) != count) {
           throw changed(each.topic());
         }
       }
-      poll.stream()
-          .collect(groupingBy(SinkRecord::originalTopic))
-          .forEach(
-              (topic, some) ->
-                  topics
-                      .computeIfAbsent(topic, unused -> new TopicGrowth(consumer, topic))
-                      .check(some, countOf(topic)));
+      if (declared == 0) {
+        inferGrowth(poll);
+      }
     } catch (ConnectException e) {
       throw e;
     } catch (KafkaException e) {
@@ -84,6 +88,16 @@ final class PartitionCounts {
       }
       throw new RetriableException("Kafka has not described " + ownership.partitions(), e);
     }
+  }
+
+  private void inferGrowth(List<SinkRecord> poll) {
+    poll.stream()
+        .collect(groupingBy(SinkRecord::originalTopic))
+        .forEach(
+            (topic, some) ->
+                topics
+                    .computeIfAbsent(topic, unused -> new TopicGrowth(consumer, topic))
+                    .check(some, countOf(topic)));
   }
 
   private boolean isCounted(SinkRecord record) {

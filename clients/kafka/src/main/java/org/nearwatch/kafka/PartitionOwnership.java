@@ -74,8 +74,8 @@ final class PartitionOwnership {
     return new TopicPartition(record.originalTopic(), record.originalKafkaPartition());
   }
 
-  PartitionCounts counts(TopicSources sources) {
-    return new PartitionCounts(consumer, this, sources);
+  PartitionCounts counts(TopicSources sources, int declared) {
+    return new PartitionCounts(consumer, this, sources, declared);
   }
 
   /** As far as the task has heard. */

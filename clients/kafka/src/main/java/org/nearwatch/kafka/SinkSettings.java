@@ -15,6 +15,7 @@ import org.nearwatch.client.Nearwatch;
 final class SinkSettings extends AbstractConfig {
   static final String SOURCE = "nearwatch.source";
   static final String CHECKS_PARTITIONS = "nearwatch.check.partitions";
+  static final String PARTITIONS = "nearwatch.partitions";
   private static final String URLS = "nearwatch.urls";
   private static final String TOKEN = "nearwatch.token";
   private static final String AUTHORITY = "nearwatch.ca";
@@ -88,6 +89,13 @@ final class SinkSettings extends AbstractConfig {
             true,
             Importance.LOW,
             "False to read on in a topic whose count of partitions has changed.")
+        .define(
+            PARTITIONS,
+            ConfigDef.Type.INT,
+            0,
+            ConfigDef.Range.atLeast(0),
+            Importance.MEDIUM,
+            "How many partitions each topic has always had, or 0 to infer that from its keys.")
         .define(
             TEXT,
             ConfigDef.Type.LIST,

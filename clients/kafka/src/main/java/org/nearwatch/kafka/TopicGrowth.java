@@ -49,10 +49,10 @@ final class TopicGrowth {
 
   private final Set<Layout> proven = new HashSet<>();
 
-  /**
-   * The time of the last sampled key of partition 0, if no layout fits and that is yet to be
-   * judged.
-   */
+  /** The latest time of partition 0's sampled records, which a producer may date in any order. */
+  private long latestSampled = -1;
+
+  /** That time, if no layout fits and that is yet to be judged. */
   private long unexplainedAt = -1;
 
   TopicGrowth(Consumer<?, ?> consumer, String topic) {
@@ -67,8 +67,8 @@ final class TopicGrowth {
     int former = formerCount(keyed, count);
     if (former < count) {
       throw refusal(
-          "%s has %d partitions, but these records were placed among %d"
-              .formatted(topic, count, former));
+          "%s has %d partitions, but these records seem placed among %d (if it has never grown, set %s=%2$d)"
+              .formatted(topic, count, former, SinkSettings.PARTITIONS));
     }
   }
 
@@ -81,14 +81,16 @@ final class TopicGrowth {
     }
     byte[] key = KeyHash.bytesOf(record.key());
     sample.keys().add(ByteBuffer.wrap(key));
+    if (partition == 0 && record.timestamp() != null) {
+      latestSampled = Math.max(latestSampled, record.timestamp());
+    }
     sample.fits().removeIf(layout -> !layout.puts(key, partition));
     if (sample.fits().isEmpty()) {
       // A broker gives a whole batch one time, so some partition's batch is always the first.
       if (partition == 0
           && sample.keys().size() == PROOF_BITS
-          && record.timestamp() != null
           && record.timestampType() == TimestampType.CREATE_TIME) {
-        unexplainedAt = record.timestamp();
+        unexplainedAt = latestSampled;
       }
     } else if (Math.pow(sample.fits().get(0).count(), sample.keys().size())
         >= Math.pow(2, PROOF_BITS)) {
@@ -117,7 +119,7 @@ final class TopicGrowth {
   /** For any sign that the records of a key may be in two partitions. */
   static ConnectException refusal(String sign) {
     return new ConnectException(
-        "%s, so its records could undo later ones and bring withdrawn listings back; send the live listings to a new topic and read that, or set %s=false to take the risk"
+        "%s, so its records could undo later ones and bring withdrawn listings back; read a new topic, with the live listings and a tombstone for every other id, or set %s=false to take the risk"
             .formatted(sign, SinkSettings.CHECKS_PARTITIONS));
   }
 

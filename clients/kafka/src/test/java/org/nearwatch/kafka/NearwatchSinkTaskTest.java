@@ -35,6 +35,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.client.Json;
 import org.nearwatch.client.NearwatchException;
@@ -391,7 +392,7 @@ class NearwatchSinkTaskTest {
     assertThatThrownBy(() -> task.put(placed(hash, before, "ad")))
         .isNotInstanceOf(RetriableException.class)
         .hasMessageContaining(
-            "has %d partitions, but these records were placed among %d", now, before);
+            "has %d partitions, but these records seem placed among %d", now, before);
     assertThat(sent).isEmpty();
 
     settings.put("nearwatch.check.partitions", "false");
@@ -468,6 +469,39 @@ class NearwatchSinkTaskTest {
     worker.firstRecords.put(
         new TopicPartition("ads", 1), new OffsetAndTimestamp(firstOffset, firstTime));
     task.put(placed(KeyHash.JAVA, 1, "ad"));
+    assertThat(sent).hasSize(50);
+  }
+
+  @ParameterizedTest
+  @EnumSource(KeyHash.class)
+  void aHashThatAgreesWithAnotherAmongFewerPartitionsIsNoGrowth(KeyHash hash) {
+    worker.describe("ads", 4, 100);
+    task.put(placed(hash, 4, "ad"));
+    assertThat(sent).hasSize(50);
+  }
+
+  @Test
+  void timesThatAreOutOfOrderAreNoGrowth() {
+    worker.describe("ads", 2, 100);
+    worker.firstRecords.put(ADDED, new OffsetAndTimestamp(0, 2000));
+    List<SinkRecord> poll = new ArrayList<>(placed(KeyHash.JAVA, 1, "ad"));
+    poll.set(0, new SinkRecord("ads", 0, null, "late", null, null, 10, 3000L, CREATE_TIME));
+    task.put(poll);
+    assertThat(sent).hasSize(50);
+  }
+
+  @Test
+  void theOperatorsCountTakesThePlaceOfTheKeys() {
+    worker.describe("ads", 4, 100);
+    settings.put("nearwatch.partitions", "2");
+    restart();
+    assertThatThrownBy(() -> task.put(records("good")))
+        .isNotInstanceOf(RetriableException.class)
+        .hasMessageContaining("has 4 partitions, but nearwatch.partitions is 2");
+
+    settings.put("nearwatch.partitions", "4");
+    restart();
+    task.put(placed(KeyHash.JAVA, 2, "ad"));
     assertThat(sent).hasSize(50);
   }
 
