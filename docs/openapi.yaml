@@ -869,6 +869,7 @@ components:
         key: { $ref: "#/components/schemas/OptionalName" }
         since: { oneOf: [{ $ref: "#/components/schemas/Position" }, { type: "null" }], description: Refuses this claim if the source was claimed after it. }
         age_ms: { type: [integer, "null"], minimum: 0, maximum: 1000000000000, description: How long ago the job began. }
+        began_by_ms: { type: [integer, "null"], minimum: 0, description: "A time by which the job had begun, in milliseconds since 1970." }
     BatchLine:
       unevaluatedProperties: false
       properties:
@@ -955,6 +956,9 @@ components:
         epoch: { $ref: "#/components/schemas/Position" }
         position: { $ref: "#/components/schemas/Position", description: "Of a read: the feed's end." }
         age_ms: { type: integer, minimum: 0, maximum: 1000000000000, description: "Of a read: no job that has claimed the source began less long ago." }
+        began_by_ms: { type: integer, description: "Of a read: what the last claim named, unless a restore or a forced recovery has followed it." }
+        earliest_ms: { type: integer, description: "Of a read: the hosts' time is no earlier, in milliseconds since 1970. Absent until enough hosts are heard." }
+        latest_ms: { type: integer, description: "Of a read: nor is it later." }
         duplicate: { const: true }
     BatchAnswer:
       oneOf:

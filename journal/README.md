@@ -598,6 +598,7 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-restore-revives-sold-listings](bug-restore-revives-sold-listings.md): Sold listings that a restore brought back stayed for good.
 - [bug-table-loses-last-rows](bug-table-loses-last-rows.md): A plain table that lost only its last rows passed for whole.
 - [bug-older-load-wins-by-fast-clock](bug-older-load-wins-by-fast-clock.md): A fast clock let an older load undo a newer one.
+- [bug-newest-job-refused](bug-newest-job-refused.md): The newest load or connector was refused as the older.
 - [bug-slash-id-stops-loads](bug-slash-id-stops-loads.md): Behind a proxy, one id with a slash stopped all later loads.
 - [bug-ledger-withdraws-confirmed-listing](bug-ledger-withdraws-confirmed-listing.md): After a restore, a ledger withdrew a listing that another writer had put.
 

@@ -1,8 +1,7 @@
 package org.nearwatch.client;
 
-import static java.time.temporal.ChronoUnit.MILLIS;
-
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -12,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 /** The calls by which a writer claims a source. */
 final class Claiming {
   static final String SOURCE = "[A-Za-z0-9][A-Za-z0-9._:-]{0,127}";
+
+  /** A look that takes longer dates a job too late, so that the next one may be refused. */
+  private static final long QUICK_MILLIS = 500;
 
   private Claiming() {}
 
@@ -27,7 +29,7 @@ final class Claiming {
     Optional<JsonNode> seen = look(gateways, source);
     return seen.isEmpty()
         ? OptionalLong.empty()
-        : replace(gateways, source, positionOf(seen.get()), 0, null);
+        : replace(gateways, source, bodyOf(positionOf(seen.get()), null));
   }
 
   /**
@@ -39,21 +41,26 @@ final class Claiming {
   static OptionalLong claim(Gateways gateways, String source, Instant began, @Nullable String key)
       throws InterruptedException {
     long calledNanos = System.nanoTime();
-    long ageAtCall = Math.max(0, began.until(Instant.now(), MILLIS));
+    var job = new JobClock(began);
+    boolean hasLookedAgain = false;
     while (true) {
+      long leastAge = job.leastAge();
       Optional<JsonNode> seen = look(gateways, source);
       if (seen.isEmpty()) {
         return OptionalLong.empty();
       }
-      // The one clock stands still while the machine sleeps, and the other can be set back.
-      long age =
-          Math.max(
-              ageAtCall + (System.nanoTime() - calledNanos) / 1_000_000,
-              began.until(Instant.now(), MILLIS));
-      if (seen.get().path("age_ms").asLong() < age) {
-        if (key != null) {
+      var look = new JobClock.Look(seen.get(), leastAge, job.mostAge());
+      if (!job.isNewer(look)) {
+        if (job.isNewerByOwnClock(look) && !look.tellsTheTime()) {
+          if (gateways.isOutOfPatience(calledNanos)) {
+            throw NearwatchException.unsent(
+                503, "the gateway has heard too few hosts' clocks to tell which job began last");
+          }
+          Thread.sleep(QUICK_MILLIS / 5);
+          continue;
+        } else if (key != null) {
           // It is fenced, unless the log knows the key.
-          return replace(gateways, source, 0, age, key);
+          return replace(gateways, source, bodyOf(0, key).put("age_ms", job.leastAge()));
         }
         throw NearwatchException.of(
             409,
@@ -67,8 +74,16 @@ final class Claiming {
                     "detail",
                     "a later job has claimed " + source + ", or the cluster was restored"));
       }
+      if (look.tellsTheTime() && look.mostAge() - leastAge > QUICK_MILLIS && !hasLookedAgain) {
+        hasLookedAgain = true;
+        continue;
+      }
+      ObjectNode claim = bodyOf(positionOf(seen.get()), key).put("age_ms", job.leastAge());
+      if (look.tellsTheTime()) {
+        claim.put("began_by_ms", job.beganBy(look));
+      }
       try {
-        return replace(gateways, source, positionOf(seen.get()), age, key);
+        return replace(gateways, source, claim);
       } catch (NearwatchException refusal) {
         if (!refusal.isFenced() || gateways.isOutOfPatience(calledNanos)) {
           throw refusal;
@@ -91,16 +106,16 @@ final class Claiming {
     return seen.path("position").asLong();
   }
 
-  private static OptionalLong replace(
-      Gateways gateways, String source, long since, long age, @Nullable String key)
+  private static ObjectNode bodyOf(long since, @Nullable String key) {
+    return Json.MAPPER
+        .createObjectNode()
+        .put("since", since)
+        .put("key", key == null ? UUID.randomUUID().toString() : key);
+  }
+
+  private static OptionalLong replace(Gateways gateways, String source, ObjectNode claim)
       throws InterruptedException {
-    String body =
-        Json.MAPPER
-            .createObjectNode()
-            .put("since", since)
-            .put("age_ms", age)
-            .put("key", key == null ? UUID.randomUUID().toString() : key)
-            .toString();
+    String body = claim.toString();
     return gateways.retried(gateway -> tryClaim(gateways, gateway, source, body));
   }
 

@@ -15,6 +15,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -38,6 +39,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** The client against a scripted server, which stands in for two gateways under two paths. */
 @Timeout(60)
 class NearwatchTest {
+  private static final long HOUR = 3_600_000;
+
   private record Answer(int status, String body, boolean hangs, Map<String, String> headers) {
     Answer(int status, String body, boolean hangs) {
       this(status, body, hangs, Map.of());
@@ -115,6 +118,35 @@ class NearwatchTest {
     JsonNode claim = Json.orMissing(bodies.get(4));
     assertThat(claim.path("since").asLong()).isEqualTo(11);
     assertThat(claim.path("age_ms").asLong()).isBetween(3_600_000L, 7_200_000L);
+  }
+
+  @Test
+  void aJobThatBeganInAnOutageWaitsForTheClustersTimeAndWinsByIt() throws InterruptedException {
+    long now = System.currentTimeMillis();
+    String seen = "{'epoch':5,'position':9,'age_ms':5,'began_by_ms':" + (now - 2 * HOUR);
+    script.add(new Answer(200, seen + "}", false));
+    // A slow look is repeated once, so this serves as a look and as a claim's answer.
+    String timed = seen + ",'earliest_ms':%d,'latest_ms':%d}".formatted(now, now + 1000);
+    script.addAll(Collections.nCopies(3, new Answer(200, timed, false)));
+
+    assertThat(client.claim("load", Instant.ofEpochMilli(now - HOUR)).fence).isEqualTo("load@5");
+    assertThat(Json.orMissing(bodies.get(bodies.size() - 1)).path("began_by_ms").asLong())
+        .isBetween(now - HOUR, now - HOUR + 1000);
+  }
+
+  @Test
+  void noOneFastClockMakesAJobTheNewer() {
+    long now = System.currentTimeMillis();
+    // The other job began half an hour ago. First this machine is two hours fast, then the cluster.
+    for (long[] ahead : new long[][] {{-2 * HOUR, -2 * HOUR}, {0, 2 * HOUR}}) {
+      String seen =
+          "{'epoch':5,'position':9,'age_ms':5,'began_by_ms':%d,'earliest_ms':%d,'latest_ms':%2$d}"
+              .formatted(now + ahead[0] - HOUR / 2, now + ahead[1]);
+      script.add(new Answer(200, seen, false));
+      assertThatThrownBy(() -> client.claim("load", Instant.ofEpochMilli(now - HOUR)))
+          .isInstanceOfSatisfying(NearwatchException.class, e -> assertThat(e.isFenced()).isTrue());
+    }
+    assertThat(paths).hasSize(2);
   }
 
   @Test

@@ -76,7 +76,7 @@ final class Batch {
             ? new Edit.Effect(in.bool(), in.varlong())
             : null;
     if (verdict == Verdict.FENCED && kind == Records.CLAIM) {
-      return new Outcome(status, at, null).withAge(in.varlong());
+      return new Outcome(status, at, null).withNewestJob(in.varlong(), in.varlong());
     }
     boolean isPlan = kind == Records.PLAN;
     WriteFence fence = write.fence();

@@ -15,6 +15,7 @@ import org.nearwatch.core.record.SubscriptionKey;
  * @param lifeEndMillis when the cluster's lifetime removes the post that a put has stored or kept;
  *     otherwise 0
  * @param ageMillis of a fenced claim, how long ago its source's newest job began; otherwise 0
+ * @param beganByMillis of a fenced claim, the time of day that the last claim named; otherwise 0
  */
 public record Outcome(
     Status status,
@@ -23,7 +24,7 @@ public record Outcome(
     String reason,
     Edit.@Nullable Effect effect,
     long lifeEndMillis,
-    long ageMillis) {
+    long ageMillis, long beganByMillis) {
   /** The kinds of outcome. */
   public enum Status {
     /** A majority of log nodes has synced it. */
@@ -58,7 +59,7 @@ public record Outcome(
       @Nullable SubscriptionKey key,
       String reason,
       Edit.@Nullable Effect effect) {
-    this(status, position, key, reason, effect, 0, 0);
+    this(status, position, key, reason, effect, 0, 0, 0);
   }
 
   public Outcome(Status status, long position, @Nullable SubscriptionKey key, String reason) {
@@ -70,11 +71,11 @@ public record Outcome(
   }
 
   public Outcome withLifeEnd(long millis) {
-    return new Outcome(status, position, key, reason, effect, millis, ageMillis);
+    return new Outcome(status, position, key, reason, effect, millis, ageMillis, beganByMillis);
   }
 
-  Outcome withAge(long millis) {
-    return new Outcome(status, position, key, reason, effect, lifeEndMillis, millis);
+  Outcome withNewestJob(long age, long beganBy) {
+    return new Outcome(status, position, key, reason, effect, lifeEndMillis, age, beganBy);
   }
 
   /** Whether the write is in the feed, at {@link #position}. */

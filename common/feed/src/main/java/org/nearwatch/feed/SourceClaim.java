@@ -11,18 +11,23 @@ import org.nearwatch.core.wire.WireWriter;
  * source's <em>epoch</em>, and from then on refuses whatever has a {@link WriteFence} below that.
  *
  * <pre>
- *   kind  source:16  whether it has a position:1  [since]  age
+ *   kind  source:16  whether it has a position:1  [since]  age  began by
  * </pre>
  *
  * @param since the position of the claim's own fence, if it has one
  * @param ageMillis the claimant's job began at least so long ago
+ * @param beganByMillis a time of day by which it had begun, or 0 if it names none
  */
-public record SourceClaim(SourceId source, OptionalLong since, long ageMillis) {
+public record SourceClaim(SourceId source, OptionalLong since, long ageMillis, long beganByMillis) {
   /** About 31 years. It is also the age of a source that nobody has claimed. */
   public static final long MOST_AGE_MILLIS = 1_000_000_000_000L;
 
   public SourceClaim(SourceId source, OptionalLong since) {
     this(source, since, 0);
+  }
+
+  public SourceClaim(SourceId source, OptionalLong since, long ageMillis) {
+    this(source, since, ageMillis, 0);
   }
 
   /** A claim that is always refused, and so only learns the epoch. */
@@ -33,7 +38,7 @@ public record SourceClaim(SourceId source, OptionalLong since, long ageMillis) {
   public byte[] toRecord() {
     WireWriter out = source.write(new WireWriter().u8(Records.CLAIM)).bool(since.isPresent());
     since.ifPresent(out::varint);
-    return out.varint(ageMillis).toBytes();
+    return out.varint(ageMillis).varint(beganByMillis).toBytes();
   }
 
   /** Throws {@link MalformedException} unless the bytes are a claim. */
@@ -43,7 +48,7 @@ public record SourceClaim(SourceId source, OptionalLong since, long ageMillis) {
         new SourceClaim(
             SourceId.read(in),
             in.bool() ? OptionalLong.of(in.varlong()) : OptionalLong.empty(),
-            in.varlong());
+            in.varlong(), in.varlong());
     if (in.hasMore()) {
       throw new MalformedException("a claim goes on past its end");
     }

@@ -3,6 +3,9 @@ package org.nearwatch.gateway;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.Clocks;
+import org.nearwatch.core.cluster.TimeOfDay;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.feed.FeedWriter;
 import org.nearwatch.feed.Outcome;
@@ -14,10 +17,20 @@ import org.nearwatch.feed.WriteProtocol;
 public final class ClaimSender {
   private final FeedWriter writer;
   private final Supplier<Plan> plan;
+  private final TimeOfDay time;
 
-  ClaimSender(FeedWriter writer, Supplier<Plan> plan) {
+  ClaimSender(FeedWriter writer, Supplier<Plan> plan, TimeOfDay time) {
     this.writer = writer;
     this.plan = plan;
+    this.time = time;
+  }
+
+  /** The hosts' time of day, for jobs to date themselves by. Null unless enough have been heard. */
+  public Clocks.@Nullable Time time() {
+    long earliest = time.earliestMillis();
+    return earliest < 0
+        ? null
+        : new Clocks.Time(earliest, time.latestMillis() + Clocks.TOLERANCE_MILLIS);
   }
 
   /**

@@ -307,7 +307,7 @@ public final class GatewayNode implements Node {
   }
 
   public ClaimSender claims() {
-    return new ClaimSender(writer, plans::plan);
+    return new ClaimSender(writer, plans::plan, time);
   }
 
   public LateWrites lateWrites() {

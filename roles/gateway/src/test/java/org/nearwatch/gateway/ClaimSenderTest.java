@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.cluster.Settings;
+import org.nearwatch.core.cluster.TimeOfDay;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.PlanChange;
@@ -33,10 +34,9 @@ class ClaimSenderTest {
     log.propose(Samples.firstPlan());
     var raise = new PlanChange(1, List.of(new Step.SetLevel(WriteProtocol.FENCE_LEVEL)));
     long before = log.propose(raise).position();
-    var sender =
-        new ClaimSender(
-            new FeedWriter(world.node(new Address("gateway", 1)).boot(), log.addresses()),
-            () -> plan);
+    var env = world.node(new Address("gateway", 1)).boot();
+    var sender = new ClaimSender(new FeedWriter(env, log.addresses()), () -> plan, new TimeOfDay(env.loop()));
+    assertThat(sender.time()).as("the time, before any host is heard").isNull();
     SourceId source = SourceJson.source("load");
     List<Long> told = new ArrayList<>();
 

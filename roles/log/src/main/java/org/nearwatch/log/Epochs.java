@@ -14,16 +14,16 @@ import org.nearwatch.feed.SourceId;
  * source that is never claimed takes no room.
  */
 final class Epochs {
-  /** Each takes some 100 bytes of heap, and 30 of a checkpoint. It is one of the {@link Rules}. */
+  /** Each takes some 100 bytes of heap, and 40 of a checkpoint. It is one of the {@link Rules}. */
   static final int MOST_SOURCES = 1 << 15;
 
   /** {@code began} is when the claimant's job did, by {@link #clock}. */
-  private record Held(long epoch, long began) {}
+  private record Held(long epoch, long began, long beganBy) {}
 
   /** Oldest first. */
   private final SequencedMap<SourceId, Held> claimed = new LinkedHashMap<>();
 
-  private Held forgotten = new Held(0, 0);
+  private Held forgotten = new Held(0, 0, 0);
   private long leaptAt;
 
   /** Milliseconds. It starts so late that 0 is before any job. */
@@ -42,6 +42,11 @@ final class Epochs {
     return Math.min(clock - began, SourceClaim.MOST_AGE_MILLIS);
   }
 
+  /** The time of day that the source's last claim named, or 0. The log only keeps it. */
+  long beganBy(SourceId source) {
+    return claimed.getOrDefault(source, forgotten).beganBy();
+  }
+
   /** It must be no more than has passed, or an older job could pass for the newest. */
   void pass(long millis) {
     clock += Math.max(0, millis);
@@ -54,7 +59,8 @@ final class Epochs {
 
   void claim(SourceClaim claim, long position) {
     long newest = claimed.getOrDefault(claim.source(), forgotten).began();
-    hold(claim.source(), new Held(position, Math.max(newest, clock - claim.ageMillis())));
+    long began = Math.max(newest, clock - claim.ageMillis());
+    hold(claim.source(), new Held(position, began, claim.beganByMillis()));
   }
 
   private void hold(SourceId source, Held held) {
@@ -63,7 +69,7 @@ final class Epochs {
     if (claimed.size() > MOST_SOURCES) {
       var oldest = claimed.sequencedEntrySet().removeFirst();
       Held last = oldest.getValue();
-      forgotten = new Held(last.epoch(), Math.max(forgotten.began(), last.began()));
+      forgotten = new Held(last.epoch(), Math.max(forgotten.began(), last.began()), 0);
       sum -= hash(oldest.getKey(), last);
     }
   }
@@ -74,22 +80,23 @@ final class Epochs {
   }
 
   private static long hash(SourceId source, Held held) {
-    return Terms.mix(source.high() + 31 * (source.low() + 31 * (held.epoch() + 31 * held.began())));
+    long times = held.began() + 31 * held.beganBy();
+    return Terms.mix(source.high() + 31 * (source.low() + 31 * (held.epoch() + 31 * times)));
   }
 
   void write(WireWriter out) {
     out.varint(clock).varint(leaptAt).varint(forgotten.epoch()).varint(forgotten.began());
     out.varint(claimed.size());
-    claimed.forEach((source, held) -> source.write(out).varint(held.epoch()).varint(held.began()));
+    claimed.forEach((source, held) -> source.write(out).varint(held.epoch()).varint(held.began()).varint(held.beganBy()));
   }
 
   static Epochs read(WireReader in) {
     var epochs = new Epochs();
     epochs.clock = in.varlong();
     epochs.leaptAt = in.varlong();
-    epochs.forgotten = new Held(in.varlong(), in.varlong());
+    epochs.forgotten = new Held(in.varlong(), in.varlong(), 0);
     for (int left = in.varint(); left > 0; left--) {
-      epochs.hold(SourceId.read(in), new Held(in.varlong(), in.varlong()));
+      epochs.hold(SourceId.read(in), new Held(in.varlong(), in.varlong(), in.varlong()));
     }
     return epochs;
   }

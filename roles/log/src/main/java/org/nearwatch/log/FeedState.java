@@ -355,6 +355,8 @@ final class FeedState {
         if (Records.kind(data, at) == Records.CLAIM) {
           SourceId source = SourceClaim.read(data, at, length).source();
           verdicts.varint(epochOf(source)).varint(epochs.ageOf(source));
+          // A leap may have lost the claim of a later job.
+          verdicts.varint(epochOf(source) == epochs.of(source) ? epochs.beganBy(source) : 0);
         } else {
           verdicts.varint(position);
         }

@@ -32,7 +32,6 @@ import org.nearwatch.feed.SourceId;
 import org.nearwatch.feed.Write;
 import org.nearwatch.feed.WriteFence;
 import org.nearwatch.feed.WriteProtocol;
-import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimWorld;
 
 /** A writer that was replaced cannot write. */
@@ -129,18 +128,24 @@ class FencesTest {
   }
 
   @Test
-  @KnownBug(
-      value =
-          "ages leave out an outage of all nodes, so a newer job that waited through it gives up",
-      failsWith = "[the age after the outage]")
-  void aJobAgesWhileAllNodesAreDown() {
+  void aJobsTimeOfDayOutlastsAnOutageButNeitherALeapNorTheNextClaim() {
     raiseLevel();
-    claim("a");
+    Write dated =
+        new Write(new SourceClaim(SourceId.named("a"), OptionalLong.empty(), 0, 777).toRecord(), null);
+    long epoch = append(dated).position();
+    log.specs().forEach(node -> awaitCheckpoint(node, epoch));
     log.addresses().forEach(each -> world.node(each).cutPower());
     world.runFor(60_000);
     log.specs().forEach(log::start);
     log.awaitReady();
-    assertThat(lookAt("a").ageMillis()).as("the age after the outage").isGreaterThan(60_000);
+    assertThat(lookAt("a").beganByMillis()).isEqualTo(777);
+
+    claim("a");
+    assertThat(lookAt("a").beganByMillis()).isZero();
+    append(dated);
+    log.consensus().leap();
+    log.awaitReady();
+    assertThat(lookAt("a").beganByMillis()).isZero();
   }
 
   @Test

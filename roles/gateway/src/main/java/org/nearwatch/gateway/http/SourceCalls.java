@@ -1,6 +1,7 @@
 package org.nearwatch.gateway.http;
 
 import java.util.function.ObjLongConsumer;
+import org.nearwatch.core.cluster.Clocks;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Outcome.Status;
 import org.nearwatch.feed.SourceClaim;
@@ -48,6 +49,13 @@ final class SourceCalls {
             throw Answers.failure(outcome, "the key");
           }
           String more = ",\"position\":" + end + ",\"age_ms\":" + outcome.ageMillis();
+          if (outcome.beganByMillis() > 0) {
+            more += ",\"began_by_ms\":" + outcome.beganByMillis();
+          }
+          Clocks.Time now = claims.time();
+          if (now != null) {
+            more += ",\"earliest_ms\":" + now.earliestMillis() + ",\"latest_ms\":" + now.latestMillis();
+          }
           exchange.answer(200, Exchange.JSON, SourceJson.answer(name, outcome.position(), more));
         });
   }

@@ -44,12 +44,12 @@ public final class SourceJson {
   public static Write claim(SourceId source, byte[] body, int length) {
     var fields = new ClaimFields();
     if (length > 0) {
-      ObjectReader.read(body, 0, length, List.of("key", "since", "age_ms"), fields);
+      ObjectReader.read(body, 0, length, List.of("key", "since", "age_ms", "began_by_ms"), fields);
     }
     // A job that repeats its claim is older by then, and has seen more.
     byte[] content = new SourceClaim(source, OptionalLong.empty()).toRecord();
     return new Write(
-        new SourceClaim(source, fields.since, fields.ageMillis).toRecord(),
+        new SourceClaim(source, fields.since, fields.ageMillis, fields.beganByMillis).toRecord(),
         fields.key,
         content,
         content);
@@ -65,6 +65,7 @@ public final class SourceJson {
     private byte @Nullable [] key;
     private OptionalLong since = OptionalLong.empty();
     private long ageMillis;
+    private long beganByMillis;
 
     @Override
     public void field(String name, ObjectReader value) throws IOException {
@@ -74,6 +75,8 @@ public final class SourceJson {
         key = JsonOut.escape(value.name()).getBytes(UTF_8);
       } else if (name.equals("age_ms")) {
         ageMillis = value.wholeNumber(0, SourceClaim.MOST_AGE_MILLIS);
+      } else if (name.equals("began_by_ms")) {
+        beganByMillis = value.wholeNumber(0, Limits.POSITION);
       } else {
         since = OptionalLong.of(value.wholeNumber(0, Limits.POSITION));
       }

@@ -77,6 +77,16 @@ class SourcesApiTest {
   }
 
   @Test
+  void aSourceTellsTheTimeOfDayThatItsLastClaimNamed() {
+    cluster.raiseLevel();
+    assertThat(client.get("/v1/sources/load").expect(200).json().has("began_by_ms")).isFalse();
+    claim("{\"began_by_ms\":-1}").expect(400);
+    claim("{\"began_by_ms\":1800000000000}").expect(200);
+    assertThat(client.get("/v1/sources/load").expect(200).json().get("began_by_ms").asLong())
+        .isEqualTo(1_800_000_000_000L);
+  }
+
+  @Test
   void aFenceThatCannotBeReadIsRefused() {
     for (String bad : new String[] {"load", "@1", "load@-1", "a b@1", "a@1, b@2", ""}) {
       assertThat(client.post("/v1/posts", "{" + POST, FENCE, bad).expect(400).body())
