@@ -879,7 +879,7 @@ components:
             - { type: object, required: [op], properties: { op: { const: post } } }
             - { $ref: "#/components/schemas/PostFields" }
         - allOf:
-            - { type: object, required: [op, id], properties: { op: { const: put }, id: { $ref: "#/components/schemas/Name" }, key: { $ref: "#/components/schemas/OptionalName" } } }
+            - { type: object, required: [op, id], properties: { op: { enum: [put, check] }, id: { $ref: "#/components/schemas/Name" }, key: { $ref: "#/components/schemas/OptionalName" } } }
             - { $ref: "#/components/schemas/PostFields" }
         - { type: object, required: [op, id], properties: { op: { const: withdraw }, id: { $ref: "#/components/schemas/Name" }, key: { $ref: "#/components/schemas/OptionalName" } } }
         - allOf:
@@ -963,6 +963,7 @@ components:
     BatchAnswer:
       oneOf:
         - { $ref: "#/components/schemas/Receipt" }
+        - { type: object, required: [id, checked], properties: { id: { type: string }, checked: { const: true } } }
         - { type: object, required: [error], properties: { error: { $ref: "#/components/schemas/Problem" } } }
     Problem:
       type: object

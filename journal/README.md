@@ -491,7 +491,7 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-starting-gateway-reorders](bug-starting-gateway-reorders.md): A gateway that had just started let posts overtake a subscribe.
 - [bug-frozen-node-still-writes](bug-frozen-node-still-writes.md): A test listed the files of a node that was not yet frozen.
 - [bug-usage-error-repeats-token](bug-usage-error-repeats-token.md): A usage error repeated the token.
-- [bug-replaced-record-not-dead-lettered](bug-replaced-record-not-dead-lettered.md): A bad Kafka record that a later one replaced was not reported (open in part).
+- [bug-replaced-record-not-dead-lettered](bug-replaced-record-not-dead-lettered.md): A bad Kafka record that a later one replaced was not reported.
 - [bug-test-counts-class-loading](bug-test-counts-class-loading.md): A test of allocation counted the loading of classes.
 - [upgrade-test-and-old-changes](upgrade-test-and-old-changes.md): The upgrade from 0.4.0 failed one check, for a bug of that release.
 - [bug-just-expired-post-enters](bug-just-expired-post-enters.md): A post that has only just expired enters results (open).

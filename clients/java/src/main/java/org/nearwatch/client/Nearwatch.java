@@ -22,6 +22,7 @@ import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -124,6 +125,15 @@ public final class Nearwatch implements AutoCloseable {
    */
   public Claim claim(String source, Instant began, String key) throws InterruptedException {
     return new Claim(this, writes, source, Claiming.claim(gateways, source, began, key));
+  }
+
+  /**
+   * Stores nothing, and gives the index of each post that a put would refuse as a {@linkplain
+   * NearwatchException#isBadWrite bad write}, with the cause. A gateway of 0.4.0 finds no fault.
+   */
+  public SortedMap<Integer, NearwatchException> check(List<ObjectNode> posts)
+      throws InterruptedException {
+    return Checking.faultsOf(gateways, posts);
   }
 
   /** The live post with an id, as a match at no distance. */

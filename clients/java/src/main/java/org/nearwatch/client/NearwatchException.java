@@ -99,6 +99,11 @@ public final class NearwatchException extends RuntimeException {
     return problem.path("detail").asText().startsWith("field \"fence\" is unknown");
   }
 
+  /** The gateway is of 0.4.0. */
+  boolean saysThatChecksAreUnknown() {
+    return problem.path("detail").asText().startsWith("op must be ");
+  }
+
   private boolean isNotFound(String detail) {
     return status == 404 && problem.path("detail").asText().matches("(?s)" + detail);
   }

@@ -67,7 +67,7 @@ final class WriteBatcher {
     }
   }
 
-  private static PendingWrite checked(ObjectNode line, @Nullable Claim claim) {
+  static PendingWrite checked(ObjectNode line, @Nullable Claim claim) {
     Json.requireFinite("", line);
     var write = new PendingWrite(line, claim);
     if (write.json.length > LINE_BYTES) {

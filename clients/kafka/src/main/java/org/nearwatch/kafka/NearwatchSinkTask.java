@@ -199,7 +199,7 @@ public final class NearwatchSinkTask extends SinkTask {
     try {
       var claimOf = requireNonNull(claims).holdFor(held.unwritten(polled));
       try {
-        new RecordBatchWriter(claimOf, requireNonNull(fields), batchName, onBad).write(records);
+        new RecordBatchWriter(requireNonNull(client), claimOf, requireNonNull(fields), batchName, onBad).write(records);
       } catch (NearwatchException e) {
         // They are fenced, or a try is still under way, which the next claims will fence.
         claims.drop(records.stream().map(PartitionOwnership::partitionOf).toList());

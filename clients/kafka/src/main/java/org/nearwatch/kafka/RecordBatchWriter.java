@@ -2,10 +2,13 @@ package org.nearwatch.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.UUID;
@@ -17,6 +20,7 @@ import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.nearwatch.client.Claim;
+import org.nearwatch.client.Nearwatch;
 import org.nearwatch.client.NearwatchException;
 import org.nearwatch.client.Receipt;
 
@@ -24,6 +28,7 @@ import org.nearwatch.client.Receipt;
  * Writes the last good record of each id in a batch, so a batch that is repeated changes nothing.
  */
 record RecordBatchWriter(
+    Nearwatch client,
     Function<SinkRecord, Claim> claimOf,
     PostMapping fields,
     UUID name,
@@ -33,6 +38,7 @@ record RecordBatchWriter(
 
   void write(Collection<SinkRecord> records) throws InterruptedException {
     Queue<Sent> sent = new ArrayDeque<>();
+    List<SinkRecord> replaced = new ArrayList<>();
     try {
       for (Map.Entry<String, Deque<SinkRecord>> each : byId(records).entrySet()) {
         sent.add(sendLast(each.getKey(), each.getValue()));
@@ -41,7 +47,7 @@ record RecordBatchWriter(
         try {
           next.receipt().get();
           next.records().removeLast();
-          next.records().forEach(this::reportIfNoPost);
+          replaced.addAll(next.records());
         } catch (ExecutionException e) {
           onBad.accept(next.records().removeLast(), faultOfTheRecord(e));
           if (!next.records().isEmpty()) {
@@ -53,17 +59,24 @@ record RecordBatchWriter(
       // The partitions may go to another task next, which no write of this one may follow.
       sent.forEach(each -> each.receipt().handle((receipt, failure) -> true).join());
     }
+    reportBad(replaced);
   }
 
-  /** For a record that is not sent, since a later one has replaced it. */
-  private void reportIfNoPost(SinkRecord record) {
-    try {
-      if (record.value() != null) {
-        fields.postOf(record.value());
+  /** For records that are not stored, since later ones have replaced them. */
+  private void reportBad(List<SinkRecord> replaced) throws InterruptedException {
+    List<SinkRecord> mapped = new ArrayList<>();
+    List<ObjectNode> posts = new ArrayList<>();
+    for (SinkRecord record : replaced) {
+      try {
+        if (record.value() != null) {
+          posts.add(fields.postOf(record.value()).put("id", PostMapping.idOf(record.key())));
+          mapped.add(record);
+        }
+      } catch (DataException e) {
+        onBad.accept(record, e);
       }
-    } catch (DataException e) {
-      onBad.accept(record, e);
     }
+    client.check(posts).forEach((index, fault) -> onBad.accept(mapped.get(index), fault));
   }
 
   private Map<String, Deque<SinkRecord>> byId(Collection<SinkRecord> records) {

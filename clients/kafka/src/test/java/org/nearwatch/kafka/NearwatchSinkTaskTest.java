@@ -109,12 +109,18 @@ class NearwatchSinkTaskTest {
   }
 
   @Test
-  @KnownBug(
-      value = "a record that is replaced within its poll is never judged by a gateway",
-      failsWith = "the dead letters")
   void aRecordThatAGatewayWouldRefuseIsReportedEvenIfALaterOneReplacesIt() {
     task.put(records("400", "good"));
     assertThat(worker.badOffsets).as("the dead letters").containsExactly(10L);
+    assertThat(sent("text")).containsExactly("good");
+  }
+
+  @Test
+  void aReplacedRecordIsNoDeadLetterForAFaultThatIsNotItsOwn() {
+    mustBeRepeated(records("503", "good"));
+    isFinalized = false;
+    task.put(records("old", "good"));
+    assertThat(worker.badOffsets).isEmpty();
   }
 
   @ParameterizedTest
@@ -680,6 +686,10 @@ class NearwatchSinkTaskTest {
     for (String line :
         new String(exchange.getRequestBody().readAllBytes(), UTF_8).lines().toList()) {
       JsonNode write = Json.MAPPER.readTree(line);
+      if (write.path("op").asText().equals("check")) {
+        lines.append(answerCheck(write.path("text").asInt())).append('\n');
+        continue;
+      }
       sent.add(write);
       if (!isFinalized && write.has("fence")) {
         lines.append(
@@ -692,6 +702,13 @@ class NearwatchSinkTaskTest {
       lines.append(refusal == 0 ? "{'position':1}\n" : error);
     }
     answer(exchange, status, status == 200 ? lines.toString() : problem(status, ""));
+  }
+
+  private String answerCheck(int refusal) {
+    if (!isFinalized) {
+      return "{'error':{'status':400,'detail':'op must be post, put or withdraw, got check'}}";
+    }
+    return refusal == 0 ? "{'checked':true}" : "{'error':" + problem(refusal, "") + "}";
   }
 
   private static String problem(int status, String more) {

@@ -122,10 +122,6 @@ class KafkaSinkIT {
     }
   }
 
-  /**
-   * A bad record that a later one of its batch supersedes is never tried, so only the sofas must
-   * come.
-   */
   private void awaitDeadLetters() throws Exception {
     Set<String> letters = new HashSet<>();
     try (var consumer =
@@ -136,7 +132,7 @@ class KafkaSinkIT {
           "the dead letters",
           () -> {
             consumer.poll(Duration.ofMillis(100)).forEach(letter -> letters.add(letter.value()));
-            return bad.stream().filter(value -> value.contains("Sofa")).allMatch(letters::contains);
+            return letters.containsAll(bad);
           });
     }
     assertThat(letters).isSubsetOf(bad);

@@ -185,6 +185,8 @@ final class WriteCalls {
       for (Line line : run) {
         if (line instanceof Line.Good good) {
           render(good, each.next());
+        } else if (line instanceof Line.Checked checked) {
+          Answers.checked(out, checked);
         } else if (line instanceof Line.Bad(Problem problem)) {
           error(out, problem, null);
         }

@@ -128,4 +128,8 @@ public final class Answers {
     }
     return out.raw(",\"detail\":").string(problem.detail());
   }
+
+  public static void checked(JsonOut out, Line.Checked line) {
+    out.raw("{\"id\":").string(line.id()).raw(",\"checked\":true}\n");
+  }
 }

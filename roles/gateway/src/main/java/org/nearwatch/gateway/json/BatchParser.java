@@ -116,7 +116,9 @@ public final class BatchParser {
       Line.Good good = parser.parse(null, bytes, start, end);
       permit.accept(good.op());
       int excess = good.excessBytes(to - start);
-      if (excess > 0 && excessBytes >= EXCESS_BYTES) {
+      if (parser.wasCheck()) {
+        line = new Line.Checked(good.id());
+      } else if (excess > 0 && excessBytes >= EXCESS_BYTES) {
         line = new Line.Swollen(Arrays.copyOfRange(bytes, start, end));
       } else {
         excessBytes += excess;

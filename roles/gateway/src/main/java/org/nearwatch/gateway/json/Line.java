@@ -33,6 +33,9 @@ public sealed interface Line {
   /** A good line whose record is far longer than its JSON, kept as JSON until its turn comes. */
   record Swollen(byte[] json) implements Line {}
 
+  /** A put that breaks no rule, and was only to be checked. */
+  record Checked(String id) implements Line {}
+
   record Bad(Problem problem) implements Line {}
 
   static Good unsubscribe(String id, Seal seal) {

@@ -23,7 +23,7 @@ public enum Op {
       "owner"),
   UNSUBSCRIBE("id");
 
-  static final String NAMES = "post, put, withdraw, subscribe or unsubscribe";
+  static final String NAMES = "post, put, withdraw, check, subscribe or unsubscribe";
 
   /**
    * What a line of a batch may have, before its {@code op} is known. Any kind may have the first

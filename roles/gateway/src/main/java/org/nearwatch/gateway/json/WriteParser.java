@@ -49,6 +49,7 @@ public final class WriteParser {
   private final WireWriter body = new WireWriter();
   private @Nullable WriteParser earlier;
   private @Nullable Op op;
+  private boolean isCheck;
   private String id = "";
   private String key = "";
   private String fenceText = "";
@@ -101,6 +102,11 @@ public final class WriteParser {
     }
     Write other = earlier.build(earlier.read(given, bytes, from, to)).write();
     return new Line.Good(line.op(), line.id(), line.key(), line.write().orKnownAs(other));
+  }
+
+  /** Whether the line that was parsed last is a put that must not be stored. */
+  boolean wasCheck() {
+    return isCheck;
   }
 
   /** Parses the body of a {@code PUT}, which need not repeat the id. */
@@ -171,7 +177,7 @@ public final class WriteParser {
     String named = id.isEmpty() ? "" : ",\"id\":\"" + id + "\"";
     named += key.isEmpty() ? "" : ",\"key\":\"" + key + "\"";
     named += fence == null ? "" : ",\"fence\":\"" + fenceText + "\"";
-    return ByteBufUtil.utf8Bytes(",\"op\":\"" + kind + "\"" + named);
+    return ByteBufUtil.utf8Bytes(",\"op\":\"" + (isCheck ? "check" : kind) + "\"" + named);
   }
 
   private void reset() {
@@ -186,6 +192,7 @@ public final class WriteParser {
     id = "";
     key = "";
     fence = null;
+    isCheck = false;
     lat = Double.NaN;
     lon = Double.NaN;
     k = 0;
@@ -220,10 +227,14 @@ public final class WriteParser {
     }
   }
 
-  private static Op op(ObjectReader value) throws IOException {
+  private Op op(ObjectReader value) throws IOException {
     return switch (value.parser.getText()) {
       case "post" -> Op.POST;
       case "put" -> Op.PUT;
+      case "check" -> {
+        isCheck = true;
+        yield Op.PUT;
+      }
       case "withdraw" -> Op.WITHDRAW;
       case "subscribe" -> Op.SUBSCRIBE;
       case "unsubscribe" -> Op.UNSUBSCRIBE;

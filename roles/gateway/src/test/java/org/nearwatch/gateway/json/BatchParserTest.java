@@ -60,6 +60,7 @@ class BatchParserTest {
             line ->
                 switch (line) {
                   case Line.Good good -> good.id();
+                  case Line.Checked _ -> "checked";
                   case Line.Swollen _ -> "swollen";
                   case Line.Bad bad -> String.valueOf(bad.problem().status());
                 })
