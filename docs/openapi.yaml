@@ -100,6 +100,7 @@ paths:
       parameters:
         - { $ref: "#/components/parameters/Id" }
         - { $ref: "#/components/parameters/MinPosition" }
+        - { name: id, in: query, description: In place of the id in the path., schema: { type: string } }
       responses:
         "200":
           description: The post.
@@ -945,6 +946,7 @@ components:
         position: { $ref: "#/components/schemas/Position" }
         replaced: { $ref: "#/components/schemas/Position", description: "Of a put: the position of the post that it replaced." }
         removed: { type: boolean, description: "Of a withdrawal: whether a post was live." }
+        checked: { const: true, description: "Of a check, whose position is 0: a put would break no rule." }
         lifetime_expires_at: { $ref: "#/components/schemas/LifeEnd" }
         duplicate: { const: true }
     Epoch:
@@ -963,7 +965,6 @@ components:
     BatchAnswer:
       oneOf:
         - { $ref: "#/components/schemas/Receipt" }
-        - { type: object, required: [id, checked], properties: { id: { type: string }, checked: { const: true } } }
         - { type: object, required: [error], properties: { error: { $ref: "#/components/schemas/Problem" } } }
     Problem:
       type: object

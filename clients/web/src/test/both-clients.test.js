@@ -44,7 +44,7 @@ async function outcomeOf(client, line) {
 }
 
 function requestOf({ method, url, headers }, body) {
-  const request = `${method} ${url.split("?")[0]}`;
+  const request = `${method} ${url.replace(/\?(?!id=).*/, "")}`;
   if (request !== "POST /v1/batch") {
     return `${request} ${body}`.replace(/POST \/v1\/sources\/client:[\w-]+\/claim \{}/, "claim").trim();
   }

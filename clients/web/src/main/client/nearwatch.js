@@ -174,7 +174,7 @@ export class Nearwatch {
   async livePost(id) {
     if (/^\.{0,2}$/.test(id)) throw new TypeError(`a URL cannot name the id "${id}"`);
     try {
-      const post = await this.#lookUp("/v1/posts/", id);
+      const post = await this.#lookUpPost(id);
       return parseResult(`{"matches":[${post}]}`).matches[0];
     } catch (cause) {
       if (!(cause instanceof NearwatchError && cause.unknownId)) throw cause;
@@ -201,6 +201,21 @@ export class Nearwatch {
    */
   async read(id) {
     return parseResult(await this.#lookUp("/v1/subscriptions/", id));
+  }
+
+  /**
+   * A proxy that tidies paths leaves a query alone. A gateway of 0.4.0 takes no id there.
+   * @param {string} id
+   */
+  async #lookUpPost(id) {
+    if (UNTIDY_PATH.test(id)) {
+      try {
+        return await this.#lookUp("/v1/posts/-?id=", id);
+      } catch (cause) {
+        if (!(cause instanceof NearwatchError && cause.status === 400)) throw cause;
+      }
+    }
+    return this.#lookUp("/v1/posts/", id);
   }
 
   /**

@@ -143,7 +143,7 @@ public final class Nearwatch implements AutoCloseable {
 
   Optional<Match> livePost(String id, String query) throws InterruptedException {
     try {
-      return Optional.of(Json.answer(lookUp("/v1/posts/", id, query), Match.class));
+      return Optional.of(Json.answer(lookUpPost(id, query), Match.class));
     } catch (NearwatchException e) {
       if (!e.isUnknownId()) {
         throw e;
@@ -174,6 +174,20 @@ public final class Nearwatch implements AutoCloseable {
   /** The result as of a position at or past all that was acknowledged or shown before. */
   public Result read(String id) throws InterruptedException {
     return Json.answer(lookUp("/v1/subscriptions/", id, ""), Result.class);
+  }
+
+  /** A proxy that tidies paths leaves a query alone. A gateway of 0.4.0 takes no id there. */
+  private String lookUpPost(String id, String query) throws InterruptedException {
+    if (UNTIDY_PATH.matcher(id).lookingAt()) {
+      try {
+        return lookUp("/v1/posts/-?id=", id, query.replace('?', '&'));
+      } catch (NearwatchException e) {
+        if (e.status() != 400) {
+          throw e;
+        }
+      }
+    }
+    return lookUp("/v1/posts/", id, query);
   }
 
   private String lookUp(String folder, String id, String query) throws InterruptedException {

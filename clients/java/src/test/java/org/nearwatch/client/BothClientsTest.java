@@ -160,7 +160,10 @@ class BothClientsTest {
   }
 
   private static String requestOf(HttpExchange exchange) throws IOException {
-    String request = exchange.getRequestMethod() + " " + exchange.getRequestURI().getRawPath();
+    String request =
+        exchange.getRequestMethod()
+            + " "
+            + exchange.getRequestURI().toString().replaceFirst("\\?(?!id=).*", "");
     String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
     if (!request.equals("POST /v1/batch")) {
       return (request + " " + body)

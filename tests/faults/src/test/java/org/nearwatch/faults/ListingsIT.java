@@ -158,6 +158,33 @@ class ListingsIT {
     }
   }
 
+  @Test
+  void aPostWhoseIdIsALinkIsReadWithThePositionOfItsRenewal() throws Exception {
+    String id = "https://x.example/7?a=b&c=d+e";
+    String options = Cluster.SMALLEST + " --stores 1 --set post_lifetime_seconds=3600";
+    try (var cluster = Cluster.start("renewals", options);
+        Nearwatch client = Nearwatch.at(cluster.urls.getFirst().toString()).connect()) {
+      Receipt first = client.put(bike(id, 0, 80)).join();
+      assertThat(client.livePost(id).orElseThrow().renewedPosition()).isNull();
+      long other = client.put(bike("other", 1, 80)).join().position();
+
+      await(
+          "a renewal",
+          () ->
+              client
+                  .put(bike(id, 0, 80))
+                  .join()
+                  .lifetimeExpiresAt()
+                  .isAfter(first.lifetimeExpiresAt()));
+
+      Match renewed = client.claim("load").livePost(id).orElseThrow();
+      assertThat(renewed.position()).isEqualTo(first.position());
+      long later = client.put(bike("later", 2, 80)).join().position();
+      assertThat(renewed.renewedPosition()).isStrictlyBetween(other, later);
+      assertThat(client.livePost(id + "//gone")).isEmpty();
+    }
+  }
+
   /** A load of the older export waits for the end of its input, while the newer one runs. */
   private static void assertStalledLoadIsFenced(Cluster cluster, Path older, String newer)
       throws Exception {

@@ -14,7 +14,7 @@ enum Endpoint {
   POST("POST /v1/posts", Right.POST),
   PUT_POST("PUT /v1/posts/{id}", Right.POST),
   WITHDRAW("DELETE /v1/posts/{id}?key", Right.POST),
-  LIVE_POST("GET /v1/posts/{id}?min_position", Right.POST, Right.SUBSCRIBE),
+  LIVE_POST("GET /v1/posts/{id}?min_position&id", Right.POST, Right.SUBSCRIBE),
   SUBSCRIBE("POST /v1/subscriptions", Right.SUBSCRIBE),
   LIST("GET /v1/subscriptions?owner&limit&cursor", Right.LIST),
   UNSUBSCRIBE("DELETE /v1/subscriptions/{id}", Right.SUBSCRIBE),

@@ -12,6 +12,7 @@ import static io.netty.handler.codec.http.HttpHeaderNames.AUTHORIZATION;
 import static io.netty.handler.codec.http.HttpHeaderNames.ORIGIN;
 import static io.netty.handler.codec.http.HttpHeaderNames.VARY;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.HashMap;
@@ -170,7 +171,7 @@ final class RequestDispatcher {
       case POST -> writes.single(exchange, Op.POST);
       case PUT_POST -> writes.put(exchange, variable);
       case WITHDRAW -> writes.withdraw(exchange, variable, query.text("key"));
-      case LIVE_POST -> reads.post(exchange, variable, query);
+      case LIVE_POST -> reads.post(exchange, requireNonNullElse(query.text("id"), variable), query);
       case SUBSCRIBE -> writes.single(exchange, Op.SUBSCRIBE);
       case LIST -> reads.list(exchange, query);
       case UNSUBSCRIBE -> writes.unsubscribe(exchange, variable);
