@@ -55,7 +55,8 @@ final class JobClock {
     return seen.path("age_ms").asLong() >= look.mostAge()
         || (isNewerByOwnClock(look)
             && look.tellsTheTime()
-            && seen.path("earliest_ms").asLong() - look.mostAge() > seen.path("began_by_ms").asLong());
+            && seen.path("earliest_ms").asLong() - look.mostAge()
+                > seen.path("began_by_ms").asLong());
   }
 
   boolean isNewerByOwnClock(Look look) {

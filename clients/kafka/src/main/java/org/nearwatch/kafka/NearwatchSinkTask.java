@@ -77,7 +77,10 @@ public final class NearwatchSinkTask extends SinkTask {
     client = settings.connect(patience);
     ownership = PartitionOwnership.of(context);
     var sources = new TopicSources(client, settings.sourcePrefix());
-    counts = settings.getBoolean(SinkSettings.CHECKS_PARTITIONS) ? ownership.counts(sources, settings.getInt(SinkSettings.PARTITIONS)) : null;
+    counts =
+        settings.getBoolean(SinkSettings.CHECKS_PARTITIONS)
+            ? ownership.counts(sources, settings.getInt(SinkSettings.PARTITIONS))
+            : null;
     claims = new PartitionClaims(sources, ownership, counts);
   }
 
@@ -199,7 +202,9 @@ public final class NearwatchSinkTask extends SinkTask {
     try {
       var claimOf = requireNonNull(claims).holdFor(held.unwritten(polled));
       try {
-        new RecordBatchWriter(requireNonNull(client), claimOf, requireNonNull(fields), batchName, onBad).write(records);
+        new RecordBatchWriter(
+                requireNonNull(client), claimOf, requireNonNull(fields), batchName, onBad)
+            .write(records);
       } catch (NearwatchException e) {
         // They are fenced, or a try is still under way, which the next claims will fence.
         claims.drop(records.stream().map(PartitionOwnership::partitionOf).toList());

@@ -22,7 +22,8 @@ import org.apache.kafka.connect.sink.SinkRecord;
  * Refuses a topic whose count of partitions has changed, since that moves keys and ends their
  * order. Kafka keeps no history of the count. So the first one is kept with the connector's
  * offsets, which outlast a restore, and in the cluster, which outlasts a rewind. For the time
- * before either, there is the operator's word, or else {@link TopicGrowth}. See journal/bug-kafka-grown-topic.md.
+ * before either, there is the operator's word, or else {@link TopicGrowth}. See
+ * journal/bug-kafka-grown-topic.md.
  */
 final class PartitionCounts {
   private static final Duration WAIT = Duration.ofSeconds(15);
@@ -45,7 +46,8 @@ final class PartitionCounts {
   private final Map<String, TopicGrowth> topics = new HashMap<>();
   private long nextListingNanos = System.nanoTime();
 
-  PartitionCounts(Consumer<?, ?> consumer, PartitionOwnership ownership, TopicSources sources, int declared) {
+  PartitionCounts(
+      Consumer<?, ?> consumer, PartitionOwnership ownership, TopicSources sources, int declared) {
     this.declared = declared;
     this.consumer = consumer;
     this.ownership = ownership;
@@ -71,7 +73,8 @@ final class PartitionCounts {
         int count = countOf(each.topic());
         if (declared > 0 && declared != count) {
           throw TopicGrowth.refusal(
-              "%s has %d partitions, but %s is %d".formatted(each.topic(), count, SinkSettings.PARTITIONS, declared));
+              "%s has %d partitions, but %s is %d"
+                  .formatted(each.topic(), count, SinkSettings.PARTITIONS, declared));
         } else if (ownership.firstCount(each, count) != count) {
           throw changed(each.topic());
         }

@@ -117,7 +117,7 @@ class NearwatchSinkTaskTest {
 
   @Test
   void aReplacedRecordIsNoDeadLetterForAFaultThatIsNotItsOwn() {
-    mustBeRepeated(records("503", "good"));
+    mustBeRepeated(records("500", "good"));
     isFinalized = false;
     task.put(records("old", "good"));
     assertThat(worker.badOffsets).isEmpty();
@@ -708,7 +708,10 @@ class NearwatchSinkTaskTest {
     if (!isFinalized) {
       return "{'error':{'status':400,'detail':'op must be post, put or withdraw, got check'}}";
     }
-    return refusal == 0 ? "{'checked':true}" : "{'error':" + problem(refusal, "") + "}";
+    // The statuses 429 and 503 come of storing.
+    return Set.of(0, 429, 503).contains(refusal)
+        ? "{'checked':true}"
+        : "{'error':" + problem(refusal, "") + "}";
   }
 
   private static String problem(int status, String more) {

@@ -24,7 +24,8 @@ public record Outcome(
     String reason,
     Edit.@Nullable Effect effect,
     long lifeEndMillis,
-    long ageMillis, long beganByMillis) {
+    long ageMillis,
+    long beganByMillis) {
   /** The kinds of outcome. */
   public enum Status {
     /** A majority of log nodes has synced it. */

@@ -48,7 +48,8 @@ public record SourceClaim(SourceId source, OptionalLong since, long ageMillis, l
         new SourceClaim(
             SourceId.read(in),
             in.bool() ? OptionalLong.of(in.varlong()) : OptionalLong.empty(),
-            in.varlong(), in.varlong());
+            in.varlong(),
+            in.varlong());
     if (in.hasMore()) {
       throw new MalformedException("a claim goes on past its end");
     }

@@ -35,7 +35,9 @@ class ClaimSenderTest {
     var raise = new PlanChange(1, List.of(new Step.SetLevel(WriteProtocol.FENCE_LEVEL)));
     long before = log.propose(raise).position();
     var env = world.node(new Address("gateway", 1)).boot();
-    var sender = new ClaimSender(new FeedWriter(env, log.addresses()), () -> plan, new TimeOfDay(env.loop()));
+    var sender =
+        new ClaimSender(
+            new FeedWriter(env, log.addresses()), () -> plan, new TimeOfDay(env.loop()));
     assertThat(sender.time()).as("the time, before any host is heard").isNull();
     SourceId source = SourceJson.source("load");
     List<Long> told = new ArrayList<>();

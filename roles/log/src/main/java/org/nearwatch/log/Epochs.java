@@ -87,7 +87,9 @@ final class Epochs {
   void write(WireWriter out) {
     out.varint(clock).varint(leaptAt).varint(forgotten.epoch()).varint(forgotten.began());
     out.varint(claimed.size());
-    claimed.forEach((source, held) -> source.write(out).varint(held.epoch()).varint(held.began()).varint(held.beganBy()));
+    claimed.forEach(
+        (source, held) ->
+            source.write(out).varint(held.epoch()).varint(held.began()).varint(held.beganBy()));
   }
 
   static Epochs read(WireReader in) {

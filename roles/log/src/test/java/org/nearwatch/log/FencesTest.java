@@ -131,7 +131,8 @@ class FencesTest {
   void aJobsTimeOfDayOutlastsAnOutageButNeitherALeapNorTheNextClaim() {
     raiseLevel();
     Write dated =
-        new Write(new SourceClaim(SourceId.named("a"), OptionalLong.empty(), 0, 777).toRecord(), null);
+        new Write(
+            new SourceClaim(SourceId.named("a"), OptionalLong.empty(), 0, 777).toRecord(), null);
     long epoch = append(dated).position();
     log.specs().forEach(node -> awaitCheckpoint(node, epoch));
     log.addresses().forEach(each -> world.node(each).cutPower());

@@ -54,7 +54,8 @@ final class SourceCalls {
           }
           Clocks.Time now = claims.time();
           if (now != null) {
-            more += ",\"earliest_ms\":" + now.earliestMillis() + ",\"latest_ms\":" + now.latestMillis();
+            more +=
+                ",\"earliest_ms\":" + now.earliestMillis() + ",\"latest_ms\":" + now.latestMillis();
           }
           exchange.answer(200, Exchange.JSON, SourceJson.answer(name, outcome.position(), more));
         });

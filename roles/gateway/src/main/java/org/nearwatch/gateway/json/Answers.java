@@ -130,6 +130,6 @@ public final class Answers {
   }
 
   public static void checked(JsonOut out, Line.Checked line) {
-    out.raw("{\"id\":").string(line.id()).raw(",\"checked\":true}\n");
+    out.raw("{\"id\":").string(line.id()).raw(",\"position\":0,\"checked\":true}\n");
   }
 }
