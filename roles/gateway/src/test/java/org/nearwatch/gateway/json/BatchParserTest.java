@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nearwatch.gateway.Keeping;
 import org.nearwatch.gateway.Problem;
 import org.nearwatch.gateway.Seal;
 
@@ -32,6 +33,20 @@ class BatchParserTest {
   }
 
   @Test
+  void aCheckIsJudgedAsAPutAndMakesNoWrite() {
+    String longest = sizedWithoutOpAndId("a", Limits.WRITE_BYTES);
+    String body =
+        String.join(
+            "\n",
+            longest,
+            sizedWithoutOpAndId("b", Limits.WRITE_BYTES + 1),
+            post("c", 80).replace(":0", ":91"));
+    assertThat(parse(body.replace("post", "put"), 4096)).containsExactly("a", "400", "400");
+    assertThat(parse(body.replace("post", "check") + "\n" + post("d", 80), 4096))
+        .containsExactly("checked", "400", "400", "d");
+  }
+
+  @Test
   void blankLinesDoNotCountTowardsTheLimit() {
     String lines = (post("a", 80) + "\n\n").repeat(Limits.BATCH_LINES);
     assertThat(parse(lines, 4096)).hasSize(Limits.BATCH_LINES);
@@ -50,7 +65,9 @@ class BatchParserTest {
 
   private static List<String> parse(String body, int pieceBytes) {
     var seal = new Seal(new byte[32]);
-    var batch = new BatchParser(new WriteParser(new SplittableRandom(1), () -> seal), _ -> {});
+    var batch =
+        new BatchParser(
+            new WriteParser(new SplittableRandom(1), () -> seal, () -> Keeping.STORE), _ -> {});
     byte[] bytes = body.getBytes(UTF_8);
     for (int at = 0; at < bytes.length; at += pieceBytes) {
       batch.accept(bytes, at, Math.min(at + pieceBytes, bytes.length));
