@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -41,7 +42,7 @@ import org.nearwatch.storage.Stored;
  * follows it, and both steps are taken again from there. So a batch keeps its order.
  *
  * <p>A post with its sender's id is looked up too, so that it never shows beside an older one. If
- * its shard is silent it goes without, and the store removes the older one later.
+ * its shard is silent, it is stored only if the log remembers that the id was never used.
  */
 final class Editor {
   /*
@@ -128,8 +129,7 @@ final class Editor {
     if (write.draft() != null || !plan.get().hasStore() || plan.get().level() < Edit.LEVEL) {
       return write.draft();
     }
-    Write.Draft post = write.draftOfPost();
-    return (post == null || silent.has(shardOf.applyAsInt(post.id()))) ? null : post;
+    return write.draftOfPost();
   }
 
   /** How long a long run waits. */
@@ -194,6 +194,10 @@ final class Editor {
     private final List<Write.@Nullable Draft> drafts = new ArrayList<>();
     private boolean hasLostRace;
     private final Map<Integer, LifeEnd> lifeEnds = new HashMap<>();
+
+    /** The run's posts that go without an answer from their shards. */
+    private final BitSet unseen = new BitSet();
+
     private int openLookups;
     private long runBytes;
 
@@ -219,6 +223,7 @@ final class Editor {
       Set<ByteBuffer> ids = new HashSet<>();
       run = new ArrayList<>();
       drafts.clear();
+      unseen.clear();
       int lookups = 0;
       for (Write write : writes.subList(outcomes.size(), writes.size())) {
         Write.Draft draft = draftOf(write);
@@ -251,7 +256,13 @@ final class Editor {
       }
       openLookups = 1;
       byShard.forEach(
-          (_, indexes) -> lookUp(indexes, ANSWER_BYTES / byShard.size(), openLookups++ == 1));
+          (shard, indexes) -> {
+            if (silent.has(shard) && indexes.intStream().allMatch(this::isKeyedPost)) {
+              doWithout(shard, indexes);
+            } else {
+              lookUp(indexes, ANSWER_BYTES / byShard.size(), openLookups++ == 1);
+            }
+          });
       looked();
     }
 
@@ -263,13 +274,32 @@ final class Editor {
       return run.get(index).draft() == null;
     }
 
+    private boolean isKeyedPost(int index) {
+      return isPost(index) && run.get(index).isKeyed();
+    }
+
+    /**
+     * Nothing was live at position 0, so that needs no store. The log takes such an answer if its
+     * retry keys reach back so far, and none of them has the id. It still knows a retry.
+     */
+    private void doWithout(int shard, IntList indexes) {
+      for (int index : indexes) {
+        if (!isKeyedPost(index)) {
+          stopAt(index, noCopyOf(shard));
+          return;
+        }
+        unseen.set(index);
+        Edit edit = replace(draft(index), List.of(), /* readAt= */ 0, index < run.size() - 1);
+        run.set(index, run.get(index).as(edit));
+      }
+    }
+
     /**
      * A post's id is nearly always new, and the log finds a recent write to it by its key. So posts
      * do not wait for a copy that is a little behind.
      */
     private long leastPosition(IntList indexes) {
-      return (!hasLostRace
-              && indexes.intStream().allMatch(each -> isPost(each) && run.get(each).isKeyed()))
+      return (!hasLostRace && indexes.intStream().allMatch(this::isKeyedPost))
           ? 0
           : feedEnd.getAsLong();
     }
@@ -295,11 +325,7 @@ final class Editor {
             @Override
             public void onUnavailable(int shard) {
               silent.add(shard);
-              indexes
-                  .intStream()
-                  .filter(index -> !isPost(index))
-                  .findFirst()
-                  .ifPresent(index -> stopAt(index, noCopyOf(shard)));
+              doWithout(shard, indexes);
               looked();
             }
           });
@@ -362,7 +388,11 @@ final class Editor {
       release();
       List<Outcome> settled =
           answers.stream().takeWhile(each -> each.status() != Status.STALE).toList();
-      boolean lostRace = settled.size() < answers.size();
+      boolean isStale = settled.size() < answers.size();
+      boolean lostRace = isStale && !unseen.get(settled.size());
+      if (isStale && !lostRace) {
+        obstacle = noCopyOf(shardOf.applyAsInt(draft(settled.size()).id()));
+      }
       racesLost += lostRace ? 1 : 0;
       hasLostRace |= lostRace;
       outcomes.addAll(settled);

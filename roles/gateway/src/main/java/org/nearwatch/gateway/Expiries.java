@@ -35,7 +35,7 @@ final class Expiries {
 
   /** Why these writes cannot be {@link #dated} yet, or null. */
   @Nullable Problem refusal(List<Write> writes, Plan plan) {
-    return !time.isKnown() && writes.stream().anyMatch(each -> needsTheTime(each.subject(), plan))
+    return !time.hasEarliest() && writes.stream().anyMatch(each -> needsTheTime(each.subject(), plan))
         ? Problem.unavailable(NO_TIME + "; nothing was stored")
         : null;
   }
@@ -45,15 +45,33 @@ final class Expiries {
       return false;
     }
     long expiry = PostFacts.expiresAtMillis(record, 0);
-    return expiry == PostFacts.NEVER ? giveLifetimes(plan) : expiry <= time.millis();
+    return expiry == PostFacts.NEVER ? awaitTheTime(plan) : expiry <= time.millis();
   }
 
-  List<Write> dated(List<Write> writes, Plan plan) {
+  /**
+   * The latest of the writes' expiries that this gateway has passed, and the hosts are about to
+   * confirm; or else the least long. What it knows of their clocks lags, so such a post is not yet
+   * due to be removed, and must wait outside until it is. Clocks that differ by more are wrong.
+   */
+  long lastDoubtful(List<Write> writes, Plan plan) {
+    long passed = time.earliestMillis();
+    long now = Math.min(time.millis(), passed + PostFacts.OVERDUE_MILLIS);
+    long last = Long.MIN_VALUE;
+    for (Write write : marksOverdue(plan) ? writes : List.<Write>of()) {
+      if (Records.kind(write.subject(), 0) == Records.POST) {
+        long expiry = PostFacts.expiresAtMillis(write.subject(), 0);
+        last = (expiry > passed && expiry <= now) ? Math.max(last, expiry) : last;
+      }
+    }
+    return last;
+  }
+
+  /** {@code awaitedMillis} is a time of day that is known to have passed. */
+  List<Write> dated(List<Write> writes, Plan plan, long awaitedMillis) {
     if (plan.barsStores()) {
       return writes;
     }
-    long passed =
-        plan.hasStore() && plan.level() >= OVERDUE_LEVEL ? time.earliestMillis() : Long.MIN_VALUE;
+    long passed = marksOverdue(plan) ? Math.max(time.earliestMillis(), awaitedMillis) : Long.MIN_VALUE;
     long lifeEnd = time.latestMillis() + lifetimeMillis;
     return writes.stream().map(each -> dated(each, passed, lifeEnd)).toList();
   }
@@ -72,6 +90,10 @@ final class Expiries {
     return expiry == PostFacts.NEVER && lifetimeMillis > 0
         ? write.withPost(PostFacts.expiring(record, lifeEndMillis))
         : write;
+  }
+
+  private static boolean marksOverdue(Plan plan) {
+    return plan.hasStore() && plan.level() >= OVERDUE_LEVEL;
   }
 
   private boolean giveLifetimes(Plan plan) {

@@ -291,14 +291,27 @@ public final class GatewayNode implements Node {
     }
     long beganMillis = loop.nowMillis() - takenMillis;
     FairShare.Log log = (run, answered) -> send(run, noRoom, answered);
-    shares.send(
-        payer,
-        writes,
-        beganMillis,
-        isAwaited,
+    long doubtful = expiries.lastDoubtful(writes, plans.plan());
+    FairShare.Log edits =
         (piece, answered) ->
-            editor.send(expiries.dated(piece, plans.plan()), beganMillis, isAwaited, log, answered),
-        admits ? room.charge(price, writer::position, done) : done);
+            editor.send(
+                expiries.dated(piece, plans.plan(), doubtful), beganMillis, isAwaited, log, answered);
+    Consumer<List<Outcome>> charged = admits ? room.charge(price, writer::position, done) : done;
+    Runnable submit = () -> shares.send(payer, writes, beganMillis, isAwaited, edits, charged);
+    if (doubtful == Long.MIN_VALUE) {
+      submit.run();
+    } else {
+      loop.schedule(
+          Math.max(0, doubtful - time.earliestMillis()),
+          () -> {
+            if (writer.mayBeAbandoned(loop.nowMillis() - beganMillis)) {
+              Outcome unknown = new Outcome(Outcome.Status.UNKNOWN, 0, null);
+              charged.accept(Collections.nCopies(writes.size(), unknown));
+            } else {
+              submit.run();
+            }
+          });
+    }
     return null;
   }
 

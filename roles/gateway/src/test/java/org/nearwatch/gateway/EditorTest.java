@@ -219,6 +219,26 @@ class EditorTest {
   }
 
   @Test
+  void aSilentShardRefusesThePostsOfIdsThatTheLogCannotCallUnused() {
+    raiseLevel();
+    var gateway = new Gateway(1);
+    gateway.run(put("a", "one"));
+    probeMillis = 3000;
+    unreachableId = "a";
+
+    assertThat(gateway.run(post("e"), post("a"), post("b")))
+        .containsExactly("{'id':'e','position':5}", "503", "503");
+    assertThat(gateway.run(post("e"), post("i"), post("a")))
+        .containsExactly(
+            "{'id':'e','position':5,'duplicate':true}", "{'id':'i','position':6}", "503");
+
+    log.consensus().leap();
+    log.awaitReady();
+    assertThat(new Gateway(2).run(post("a"), post("m"))).containsOnly("503");
+    assertThat(live).containsOnlyKeys(3L, 5L, 6L);
+  }
+
+  @Test
   void anyAnswerEndsAShardsSilence() {
     raiseLevel();
     var gateway = new Gateway(1);

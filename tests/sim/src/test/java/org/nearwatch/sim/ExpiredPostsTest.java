@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
@@ -19,6 +20,7 @@ import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.delivery.ReadOutcome;
 import org.nearwatch.delivery.SharedPost;
 import org.nearwatch.delivery.Watching;
+import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
 import org.nearwatch.testkit.KnownBug;
 
@@ -181,9 +183,6 @@ class ExpiredPostsTest {
   }
 
   @Test
-  @KnownBug(
-      value = "a gateway goes by a lower bound of the time, which lags",
-      failsWith = "[the kind of the tick's last record]")
   void soDoesOneThatHasOnlyJustExpired() {
     bazaar.delay(Role.GATEWAY, Role.LOG, 100);
     bazaar.world.runFor(10_000);
@@ -195,18 +194,51 @@ class ExpiredPostsTest {
         .isEqualTo(Records.REMOVE);
   }
 
+  /** The gateway's clock is wrong by too little to be corrected. */
   @Test
-  void aPostThatReusesALiveIdNeverShowsBesideTheOldOne() {
-    assertReusedIdShowsOnce(() -> bazaar.delay(Role.STORE, Role.LOG, 400));
+  void aFastGatewayRemovesNoPostEarlyForThat() {
+    cluster.machine(bazaar.gateway).jumpWallClock(800);
+    bazaar.world.runFor(10_000);
+    long expiry = bazaar.world.wallMillis() + 500;
+
+    bazaar.write(expiring(1, expiry));
+
+    assertThat(bazaar.feed.wallMillis()).isGreaterThanOrEqualTo(expiry);
   }
 
   @Test
-  @KnownBug(
-      value = "a POST goes without its lookup while its shard is silent",
-      failsWith = "the versions in the result")
-  void norDoesItWhileTheStoreIsDown() {
-    assertReusedIdShowsOnce(
-        () -> cluster.all(Role.STORE).forEach(node -> cluster.machine(node).kill()));
+  void aPostThatReusesALiveIdNeverShowsBesideTheOldOne() {
+    byte[] two =
+        Records.subscribe(
+            0, 0, 2, "lamp".getBytes(UTF_8), SubscribeFacts.plain(1, false, 1), new byte[4]);
+    Subscription search = bazaar.feed.subscription(bazaar.write(new Write(two, null)));
+    bazaar.write(expiring(1, PostFacts.NEVER));
+    bazaar.delay(Role.STORE, Role.LOG, 400);
+
+    long again = bazaar.write(expiring(1, PostFacts.NEVER));
+
+    assertThat(bazaar.result(search)).as("the versions in the result").containsExactly(again);
+  }
+
+  @Test
+  void whileTheStoreIsDownItIsRefusedAndANewIdIsNot() {
+    byte[] id = {'1'};
+    bazaar.write(Write.draft(id, Bazaar.lamp(1).record(), null, id));
+    long lamp = bazaar.write(Bazaar.lamp(2));
+    cluster.all(Role.STORE).forEach(node -> cluster.machine(node).kill());
+
+    // The first finds the shard silent, and the last has no retry key.
+    for (Write again :
+        List.of(Bazaar.lamp(1), Bazaar.lamp(1), new Write(Bazaar.lamp(2).record(), null))) {
+      List<Outcome> outcomes = new ArrayList<>();
+      cluster.call(bazaar.gateway, node -> node.write(List.of(again), outcomes::addAll));
+      bazaar.await("the answer", () -> !outcomes.isEmpty());
+
+      assertThat(outcomes.getFirst().status()).isEqualTo(Outcome.Status.NO_STORE);
+    }
+    assertThat(bazaar.write(Bazaar.lamp(2))).as("a retry").isEqualTo(lamp);
+    bazaar.write(Bazaar.lamp(3));
+    assertThat(bazaar.feed.liveAt("1", bazaar.feed.end())).hasSize(1);
   }
 
   @Test
@@ -218,19 +250,6 @@ class ExpiredPostsTest {
     assertThat(PostFacts.of(bazaar.feed.record(again), 0).replaces())
         .as("the mark of a replacement")
         .isTrue();
-  }
-
-  private void assertReusedIdShowsOnce(Runnable fault) {
-    byte[] two =
-        Records.subscribe(
-            0, 0, 2, "lamp".getBytes(UTF_8), SubscribeFacts.plain(1, false, 1), new byte[4]);
-    Subscription search = bazaar.feed.subscription(bazaar.write(new Write(two, null)));
-    bazaar.write(expiring(1, PostFacts.NEVER));
-    fault.run();
-
-    long again = bazaar.write(expiring(1, PostFacts.NEVER));
-
-    assertThat(bazaar.result(search)).as("the versions in the result").containsExactly(again);
   }
 
   private List<Long> filled() {

@@ -71,6 +71,12 @@ public final class TimeOfDay implements InstantSource {
     return known == null ? Clocks.LONG_AGO : loop.nowMillis() + known.earliestMillis();
   }
 
+  /** Whether enough hosts have been heard for {@link #earliestMillis} to say anything. */
+  public boolean hasEarliest() {
+    Clocks.Time known = bounds;
+    return known != null && known.earliestMillis() != Clocks.LONG_AGO;
+  }
+
   /** The time for what only delays if it is early. Until it is known, the own clock decides. */
   public long presumedMillis() {
     return isKnown() ? Math.min(loop.wallMillis(), earliestMillis()) : loop.wallMillis();
