@@ -277,6 +277,24 @@ public final class StoreClient {
     }
   }
 
+  /**
+   * How far the sweeps of all shards have come. It needs format level 2.
+   *
+   * @param wallMillis the answer is no later
+   */
+  public void swept(long wallMillis, long leastPosition, Reply<Swept> reply) {
+    Swept[] all = {new Swept(wallMillis, leastPosition)};
+    Parts<Swept> parts = new Parts<>(() -> all[0], leastPosition, reply);
+    WireWriter ask = new WireWriter().u8(Call.SWEPT.ordinal()).i64(wallMillis);
+    for (int shard = 0; shard < asker.shards(); shard++) {
+      parts.ask(
+          shard,
+          ask,
+          WireReader::i64,
+          millis -> all[0] = new Swept(Math.min(all[0].millis(), millis), parts.latest));
+    }
+  }
+
   /** Open calls hear nothing more. */
   public void close() {
     asker.close();
@@ -288,6 +306,7 @@ public final class StoreClient {
     private final long leastPosition;
     private final Reply<T> reply;
     private long position = Long.MAX_VALUE;
+    private long latest;
     private int open = 1;
     private boolean failed;
 
@@ -313,6 +332,7 @@ public final class StoreClient {
             @Override
             public void onAnswer(P part, long at) {
               if (!failed) {
+                latest = Math.max(latest, at);
                 take.accept(part);
                 position = Math.min(position, at);
                 endPart();

@@ -69,7 +69,11 @@ public final class StoreProtocol {
      * Since version 2: a list of {@link PastQuestion}, and a {@link Pace}; for each, whether it was
      * answered, and if so a {@link PastAnswer}.
      */
-    PAST
+    PAST,
+    /**
+     * Since format level 2: a time of day; the latest, up to that, by which no live post expires.
+     */
+    SWEPT
   }
 
   static WireWriter askForNothing() {

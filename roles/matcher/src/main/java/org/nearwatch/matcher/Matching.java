@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.nearwatch.changes.matcher.ChangeServer;
-import org.nearwatch.core.cluster.CheckedClock;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Setting;
@@ -38,6 +37,7 @@ import org.nearwatch.matcher.disk.Storage;
 import org.nearwatch.matcher.disk.Tips;
 import org.nearwatch.matcher.mending.BodyMender;
 import org.nearwatch.matcher.refill.Borrower;
+import org.nearwatch.matcher.refill.ExpiryWitnesses;
 import org.nearwatch.matcher.refill.LongPosts;
 import org.nearwatch.matcher.refill.RefillWiring;
 import org.nearwatch.matcher.refill.StorePast;
@@ -75,6 +75,7 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   private final Provenance provenance;
   private final StoreClient store;
   private final Borrower borrower;
+  private final ExpiryWitnesses expiries;
   private final LongPosts longPosts;
   private final RefillWiring refills;
   private final LastCopies lastCopies;
@@ -149,7 +150,8 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
             borrower,
             new StorePast(loop, store::past, refills::strain),
             room.heap().requests());
-    delivery.overdue().goBy(new CheckedClock(env, cluster)::hasPassed);
+    expiries = new ExpiryWitnesses(env, cluster, store, delivery.overdue());
+    delivery.overdue().goBy(expiries);
     room.countRequests(delivery::requests);
     changes =
         new ChangeServer(
@@ -184,6 +186,7 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     routes.follow(plan);
     unloader.follow(plan);
     store.onPlan(plan);
+    expiries.follow(plan);
     mender.follow(plan);
     if (!refills.hasBegun() && plan.hasStore()) {
       refills.begin(running());

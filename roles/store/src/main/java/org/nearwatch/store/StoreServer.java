@@ -336,6 +336,7 @@ final class StoreServer implements LinkHandler {
       case PAST -> past(in.list(PastQuestion::read), in.oneOf(Pace.values()));
       case BODIES -> allBodies(in.longs());
       case SOME_BODIES -> someBodies(BodyOrder.read(in));
+      case SWEPT -> swept(in.i64());
       case LIST -> list(in);
       case PINS -> pins(Extent.read(in), Pins.Cursor.read(in));
     };
@@ -344,6 +345,10 @@ final class StoreServer implements LinkHandler {
   private static Answer lookUp(Lookup lookup) {
     return (contents, out) ->
         lookup.answer(contents::lookUp).forEach(live -> out.list(live, Stored::write));
+  }
+
+  private static Answer swept(long wallMillis) {
+    return (contents, out) -> out.i64(contents.sweptThrough(wallMillis));
   }
 
   private static Task nearest(List<Question> questions, Pace pace) {

@@ -8,11 +8,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.changes.protocol.Part;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.Setting;
+import org.nearwatch.core.io.Address;
 import org.nearwatch.core.record.Fill;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
@@ -22,13 +27,14 @@ import org.nearwatch.delivery.SharedPost;
 import org.nearwatch.delivery.Watching;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
+import org.nearwatch.feed.WriteProtocol;
 import org.nearwatch.testkit.KnownBug;
 
 /** A post whose time has passed enters no result. */
 class ExpiredPostsTest {
   private static final int STOCK = 30_000;
 
-  private final Bazaar bazaar = new Bazaar();
+  private final Bazaar bazaar = new Bazaar(settings -> settings.with(Setting.RETENTION_BYTES, 0));
   private final Cluster cluster = bazaar.cluster;
   private final Trace trace = new Trace(bazaar.world);
 
@@ -72,12 +78,8 @@ class ExpiredPostsTest {
   }
 
   @Test
-  @KnownBug(
-      value = "a matcher cannot tell whether the cluster's lifetime of a post was renewed",
-      failsWith = "[matches that the watch and the changes were sent]")
   void norOneWhoseLifetimeEndedThere() {
-    assertNoExpiredSpareIsSent(
-        (lonE7, at) -> new Write(PostFacts.expiring(expiring(lonE7, at).record(), at), null));
+    assertNoExpiredSpareIsSent(ExpiredPostsTest::living);
   }
 
   /** The match is in the first sweep of the backlog, and the spare in the last. */
@@ -122,24 +124,154 @@ class ExpiredPostsTest {
   }
 
   @Test
-  @KnownBug(
-      value = "a matcher that restarts takes all its matches to have entered then",
-      failsWith = "[matches that a new watch was sent]")
   void aRestartHoldsBackNoMatchThatMovedUpInTime() {
+    assertRestartHoldsBackNothing(ExpiredPostsTest::expiring, _ -> {});
+  }
+
+  @Test
+  void norDoesItIfTheLogHasTrimmedThatMove() {
+    assertRestartHoldsBackNothing(ExpiredPostsTest::living, bazaar::awaitTrimmed);
+  }
+
+  private void assertRestartHoldsBackNothing(
+      BiFunction<Integer, Long, Write> post, LongConsumer afterMove) {
     Subscription search = bazaar.subscribe(/* existing= */ false);
     bazaar.write(Bazaar.lamp(0));
-    bazaar.write(expiring(1, bazaar.world.wallMillis() + 15_000));
-    bazaar.write(Bazaar.withdrawal(0));
+    long expiry = bazaar.world.wallMillis() + 60_000;
+    bazaar.write(post.apply(1, expiry));
+    afterMove.accept(bazaar.write(Bazaar.withdrawal(0)));
     bazaar.awaitCheckpoints(search);
     cluster.all(Role.STORE).forEach(node -> cluster.machine(node).kill());
-    bazaar.world.runFor(20_000);
-    cluster.all(Role.MATCHER).forEach(node -> cluster.machine(node).kill());
-    cluster.all(Role.MATCHER).forEach(cluster::start);
+    bazaar.world.runFor(expiry + 5000 - bazaar.world.wallMillis());
+    restartMatchers();
     CheckedStream watch = open(search);
     bazaar.world.runFor(10_000);
 
     assertThat(bazaar.result(search)).hasSize(1);
     assertThat(watch.matchesSent()).as("matches that a new watch was sent").isOne();
+  }
+
+  /** The larger crowd is more than a question can name. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5000})
+  void aPostThatIsNeverSweptHoldsBackOnlyItsOwnResults(int crowd) {
+    Notifier notifier = follow();
+    bazaar.write(Bazaar.each(1, crowd, north -> Bazaar.search(north, /* existing= */ false)));
+    byte[] sofa = "sofa".getBytes(UTF_8);
+    var facts = SubscribeFacts.plain(1, false, 1);
+    bazaar.write(new Write(Records.subscribe(0, 0, 1, sofa, facts, new byte[4]), null));
+    bazaar.write(Bazaar.lamp(0));
+    long end = bazaar.write(expiring(1, bazaar.world.wallMillis() + 5000));
+    bazaar.write(Bazaar.lamp(1000));
+    bazaar.await("progress", () -> notifier.progress() >= end);
+    stopSweeps();
+    bazaar.world.runFor(10_000);
+    long moved = bazaar.write(Bazaar.withdrawal(0));
+    bazaar.world.runFor(1000);
+    restartMatchers();
+
+    bazaar.write(new Write(Records.post(0, 0, sofa, new byte[4]), null));
+    bazaar.await("the sofa", () -> notifier.matchesTold() > crowd);
+    bazaar.world.runFor(3000);
+
+    assertThat(notifier.matchesTold()).isEqualTo(crowd + 1);
+    assertThat(notifier.progress()).isLessThan(moved);
+    byte[] id = "old-1".getBytes(UTF_8);
+    long gone = bazaar.write(Write.draft(id, null, null, id));
+    bazaar.await("progress", () -> notifier.progress() >= gone);
+    assertThat(notifier.matchesTold()).isEqualTo(2 * crowd + 1);
+  }
+
+  /** No store node finds a leader to write to any more. */
+  private void stopSweeps() {
+    byte[] notLeading = {(byte) WriteProtocol.Reply.NOT_LEADING.ordinal()};
+    for (String service : List.of("feed-write", "feed-detour")) {
+      bazaar
+          .world
+          .network()
+          .tap(service, () -> (_, to, message) -> isStore(to) ? notLeading : message);
+    }
+    cluster.all(Role.STORE).forEach(node -> cluster.machine(node).kill());
+    cluster.all(Role.STORE).forEach(cluster::start);
+  }
+
+  private boolean isStore(Address address) {
+    return cluster.all(Role.STORE).stream().anyMatch(node -> node.address().equals(address));
+  }
+
+  @Test
+  void aRenewedPostMovesUpAtOnceAndAnOutageOfTheStoreDoesNotHoldItBack() {
+    Notifier notifier = follow();
+    Subscription search = searchWithRenewedSpare(3000, 600_000);
+    long end = bazaar.write(Bazaar.withdrawal(0));
+    bazaar.world.runFor(Recovery.FRESH_MILLIS);
+    assertThat(notifier.progress()).isGreaterThanOrEqualTo(end);
+
+    cluster.all(Role.STORE).forEach(node -> cluster.machine(node).kill());
+    bazaar.world.runFor(10_000);
+
+    assertThat(watch(search).matchesSent()).isOne();
+  }
+
+  @Test
+  void oneWhoseRenewedLifetimeHasEndedDoesNot() {
+    assertRenewedSpareIsHeld(3000, 20_000);
+  }
+
+  @Test
+  @KnownBug(
+      value = "a matcher takes a post to live at least as long as its record says",
+      failsWith = "[matches that the changes were sent]")
+  void norDoesOneWhoseRenewalShortenedIt() {
+    assertRenewedSpareIsHeld(600_000, 20_000);
+  }
+
+  private void assertRenewedSpareIsHeld(long firstMillis, long renewedMillis) {
+    Notifier notifier = follow();
+    searchWithRenewedSpare(firstMillis, renewedMillis);
+    stopSweeps();
+    bazaar.world.runFor(renewedMillis);
+
+    bazaar.write(Bazaar.withdrawal(0));
+    bazaar.world.runFor(5000);
+
+    assertThat(notifier.matchesTold()).as("matches that the changes were sent").isOne();
+  }
+
+  @Test
+  @KnownBug(
+      value = "only the store knows of renewals, and a restart forgets what it had said",
+      failsWith = "[matches that a new watch was sent]")
+  void aRestartHoldsBackNoRenewedPost() {
+    Subscription search = searchWithRenewedSpare(3000, 600_000);
+    bazaar.write(Bazaar.withdrawal(0));
+    bazaar.awaitCheckpoints(search);
+    cluster.all(Role.STORE).forEach(node -> cluster.machine(node).kill());
+    restartMatchers();
+    CheckedStream watch = open(search);
+    bazaar.world.runFor(10_000);
+
+    assertThat(watch.matchesSent()).as("matches that a new watch was sent").isOne();
+  }
+
+  /** Its match is lamp 0. Both lifetimes count from now, and ten seconds of them pass. */
+  private Subscription searchWithRenewedSpare(long firstMillis, long renewedMillis) {
+    Subscription search = bazaar.subscribe(/* existing= */ false);
+    bazaar.write(Bazaar.lamp(0));
+    byte[] id = {'1'};
+    long now = bazaar.world.wallMillis();
+    for (long millis : List.of(firstMillis, renewedMillis)) {
+      byte[] post = PostFacts.expiring(Bazaar.lamp(1).record(), now + millis);
+      bazaar.write(Write.draft(id, post, null, id));
+    }
+    bazaar.write(Bazaar.lamp(1000));
+    bazaar.world.runFor(10_000);
+    return search;
+  }
+
+  private void restartMatchers() {
+    cluster.all(Role.MATCHER).forEach(node -> cluster.machine(node).kill());
+    cluster.all(Role.MATCHER).forEach(cluster::start);
   }
 
   private Notifier follow() {
@@ -260,6 +392,11 @@ class ExpiredPostsTest {
         .filter(post -> !post.isStruck())
         .map(Fill.Post::position)
         .toList();
+  }
+
+  /** One whose expiry is the end of the cluster's lifetime. */
+  private static Write living(int lonE7, long atMillis) {
+    return new Write(PostFacts.expiring(expiring(lonE7, atMillis).record(), atMillis), null);
   }
 
   private static Write expiring(int lonE7, long atMillis) {

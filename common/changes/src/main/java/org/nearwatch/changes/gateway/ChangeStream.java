@@ -23,7 +23,7 @@ import org.nearwatch.core.plan.Plan;
  * <p>A group that cannot answer holds back only the progress. When nothing is left to ask, the next
  * round starts without waiting. So it is with a result that is short at the aim, if the store
  * cannot tell what it was there: a later round has it whole, with all that entered meanwhile.
- * Confined to its loop.
+ * A result that is withheld waits in the same way. Confined to its loop.
  */
 public final class ChangeStream {
   /** A group that nobody offers is mostly being split, and worth this wait to finish a round. */
@@ -50,6 +50,9 @@ public final class ChangeStream {
 
   /** Far from the round numbers that people type. */
   private static final int ROUGH_REMAINDER = 677;
+
+  /** A withheld result may be freed while the feed rests, so it is asked for at the same aim. */
+  private static final long RETRY_MILLIS = 500;
 
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -258,6 +261,11 @@ public final class ChangeStream {
       excuses.roundBegins();
       aimedAtMillis = loop.nowMillis();
       answeredAtMillis = aimedAtMillis;
+    } else if (due.isEmpty() && loop.nowMillis() - answeredAtMillis >= RETRY_MILLIS) {
+      laps.values().stream()
+          .filter(lap -> lap.known() == aim && lap.waits().withheld().areAny())
+          .filter(lap -> !blocked.contains(lap))
+          .forEach(due::add);
     }
   }
 
@@ -306,13 +314,13 @@ public final class ChangeStream {
   private void onAnswer(Lap lap, QuestionLink link, @Nullable Page page) {
     asking--;
     if (!closed && isCurrent(lap)) {
-      long before = lap.known();
       if (page == null) {
         lap.refusers.add(link);
       } else {
+        lap.withholder = page.waits().withheld().areAny() ? link : null;
         take(lap, page);
       }
-      if (lap.known() == before) {
+      if (page == null || lap.isUnderWay(part)) {
         due.addFirst(lap);
       } else if (lap.known() < aim) {
         due.addLast(lap);

@@ -2,6 +2,7 @@ package org.nearwatch.changes.gateway;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.changes.protocol.Page;
 import org.nearwatch.changes.protocol.PageQuestion;
 import org.nearwatch.changes.protocol.Part;
@@ -16,6 +17,9 @@ final class Lap {
 
   /** The matchers that have refused it at the present aim. */
   final List<QuestionLink> refusers = new ArrayList<>(0);
+
+  /** The matcher that withheld a result from its last page. Another may know better. */
+  @Nullable QuestionLink withholder;
 
   /**
    * The reader has every match that it asked for, up to here, that is still in a result, but for
@@ -68,12 +72,16 @@ final class Lap {
     return Math.min(known, waits.owedAfter());
   }
 
+  boolean isUnderWay(Part part) {
+    return cursor != part.fromHash();
+  }
+
   PageQuestion next(Part part, long aim) {
-    return new PageQuestion(group, owedAfter(), known, aim, cursor, part.toHash());
+    return new PageQuestion(group, owedAfter(), known, aim, cursor, part.toHash(), waits.withheld());
   }
 
   void advance(Part part, Page page) {
-    if (cursor == part.fromHash()) {
+    if (!isUnderWay(part)) {
       knownBelowCursor = page.position();
     }
     waitsBelowCursor = waitsBelowCursor.and(page.waits());

@@ -106,11 +106,15 @@ final class Matchers {
     for (Copy copy : copiesOf(lap.group)) {
       if (copy.position >= at
           && !lap.refusers.contains(copy.link)
-          && (best == null || copy.link.openQuestions() < best.openQuestions())) {
+          && (best == null || reluctance(lap, copy.link) < reluctance(lap, best))) {
         best = copy.link;
       }
     }
     return best;
+  }
+
+  private static int reluctance(Lap lap, QuestionLink link) {
+    return link.equals(lap.withholder) ? Integer.MAX_VALUE : link.openQuestions();
   }
 
   private List<Copy> copiesOf(int group) {

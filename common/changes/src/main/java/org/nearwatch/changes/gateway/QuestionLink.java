@@ -12,6 +12,7 @@ import org.nearwatch.changes.protocol.ChangeProtocol;
 import org.nearwatch.changes.protocol.ChangeProtocol.Reply;
 import org.nearwatch.changes.protocol.Page;
 import org.nearwatch.changes.protocol.PageQuestion;
+import org.nearwatch.changes.protocol.Withheld;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
@@ -49,7 +50,10 @@ final class QuestionLink implements LinkHandler {
   }
 
   /** Calls back once, later: with null if the matcher refuses, or is lost. */
-  void ask(PageQuestion question, Consumer<@Nullable Page> done) {
+  void ask(PageQuestion wanted, Consumer<@Nullable Page> done) {
+    Withheld withheld = wanted.withheld();
+    boolean canBeNamed = !withheld.areTooMany() && link.version() >= ChangeProtocol.WITHHOLDING;
+    PageQuestion question = (withheld.areAny() && !canBeNamed) ? wanted.owingAll() : wanted;
     open.put(++ids, new Open(question, loop.nowMillis(), done));
     question.write(out.clear().varint(ids));
     link.send(out);

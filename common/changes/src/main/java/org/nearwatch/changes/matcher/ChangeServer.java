@@ -338,7 +338,8 @@ public final class ChangeServer {
 
   /** A post that has left its result since may no longer be stored. */
   private void send(Link link, Asked asked, PageDraft draft, Reply kind) {
-    if (!draft.write(out.clear().u8(kind.ordinal()).varint(asked.id()), overdue)) {
+    boolean mayWithhold = link.version() >= ChangeProtocol.WITHHOLDING;
+    if (!draft.write(out.clear().u8(kind.ordinal()).varint(asked.id()), overdue, mayWithhold)) {
       refuse(link, asked);
       return;
     }

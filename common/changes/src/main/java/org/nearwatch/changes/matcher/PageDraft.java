@@ -2,6 +2,8 @@ package org.nearwatch.changes.matcher;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -9,9 +11,12 @@ import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.changes.protocol.Page;
 import org.nearwatch.changes.protocol.PageQuestion;
+import org.nearwatch.changes.protocol.Waits;
+import org.nearwatch.changes.protocol.Withheld;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.delivery.server.OverdueMatches;
 import org.nearwatch.engine.RankedMatch;
+import org.nearwatch.engine.Trail;
 
 /** The results of a page, while their new matches' records are gathered. */
 final class PageDraft {
@@ -107,10 +112,24 @@ final class PageDraft {
   }
 
   /**
-   * Appends as many results as fit in a page. False if a record is not to be had, or is overdue.
+   * Appends as many results as fit in a page. False if the matcher lacks a record of its own, or a
+   * result must be withheld and the gateway could not be told so.
    */
-  boolean write(WireWriter out, OverdueMatches overdue) {
-    Page.Writer page = new Page.Writer(out, question, found.waits());
+  boolean write(WireWriter out, OverdueMatches overdue, boolean mayWithhold) {
+    LongSet withheld = new LongOpenHashSet(0);
+    long owedAfter = Waits.NONE.owedAfter();
+    for (ChangedResult change : found.changes()) {
+      if (mustWait(change, overdue)) {
+        Waits its = Waits.of(change.key().position(), question.owedAfter());
+        owedAfter = Math.min(owedAfter, its.owedAfter());
+        withheld.add(change.key().position());
+      }
+    }
+    if (!withheld.isEmpty() && !mayWithhold) {
+      return false;
+    }
+    Waits waits = new Waits(owedAfter, Withheld.of(withheld.longStream().mapToObj(each -> Trail.hash(Trail.tag(each)))));
+    Page.Writer page = new Page.Writer(out, question, found.waits().and(waits));
     int[] numbers = new int[records.size()];
     long lastHash = -1;
     for (ChangedResult change : found.changes()) {
@@ -119,6 +138,9 @@ final class PageDraft {
         return true;
       }
       lastHash = change.hash();
+      if (withheld.contains(change.key().position())) {
+        continue;
+      }
       changes++;
       eventBytes += Page.OVERHEAD_BYTES + change.owner().length;
       matches += change.added() == 0 ? 1 : 0;
@@ -129,8 +151,7 @@ final class PageDraft {
         if (change.isAdded(rank)) {
           int index = indexes.get(post);
           byte[] record = records.get(index);
-          if (record == null
-              || overdue.includes(post, change.entered(rank), OverdueMatches.expiryOf(record))) {
+          if (record == null) {
             return false;
           }
           writeRecord(page, record, index, numbers);
@@ -139,6 +160,22 @@ final class PageDraft {
     }
     page.finish(found.nextHash());
     return true;
+  }
+
+  /** Whether it has a new match that is overdue, or whose record the store has not given. */
+  private boolean mustWait(ChangedResult change, OverdueMatches overdue) {
+    for (int rank = 0; change.matches() != null && rank < change.order().length; rank++) {
+      if (change.isAdded(rank)) {
+        long post = change.order()[rank];
+        byte[] record = records.get(indexes.get(post));
+        if (record == null
+            ? change.shard(rank) != RankedMatch.NO_SHARD
+            : overdue.includes(record, post, change.entered(rank), question.at())) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private void writeRecord(Page.Writer page, byte[] record, int index, int[] numbers) {

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -143,6 +144,9 @@ final class PageSearch {
       search.noteLeavers(step);
       search.notePasts(step, hashes);
     }
+    question.withheld().hashes().stream()
+        .filter(search::isInRange)
+        .forEach(hash -> hashes.add(hash.intValue()));
     search.departed.keySet().forEach((long hash) -> hashes.add((int) hash));
     search.visit(hashes, wanted);
     search.changes.sort(BY_HASH);
@@ -281,7 +285,7 @@ final class PageSearch {
   private void visit(SubscriptionView view) {
     if (view.hasSpares()) {
       // Most are unchanged, if the history is too short to say which.
-      if (view.isShort() || view.exactFrom() > question.after()) {
+      if (view.isShort() || view.exactFrom() > question.after() || wasWithheld(view.position())) {
         visitSpared(
             view.key(), view.owner(), view.takesExisting(), view.result(), engine::subscribeOf);
       }
@@ -336,11 +340,20 @@ final class PageSearch {
       matches += retrospect.k();
     } else if (then.isShort()) {
       waits = waits.and(Waits.of(subscribe, question.owedAfter()));
-    } else if (then.changedAt() > question.after()) {
-      boolean isOwed = then.lostAt() > question.after() && hasWaited.test(subscribe);
+    } else {
+      boolean isOwed =
+          wasWithheld(subscribe) || (then.lostAt() > question.after() && hasWaited.test(subscribe));
       long after = isOwed ? question.owedAfter() : question.after();
-      add(ChangedResult.ofMatches(key, owner, takesExisting, then.matches(), after));
+      if (then.changedAt() > after) {
+        add(ChangedResult.ofMatches(key, owner, takesExisting, then.matches(), after));
+      }
     }
+  }
+
+  private boolean wasWithheld(long subscription) {
+    List<Long> hashes = question.withheld().hashes();
+    return !hashes.isEmpty()
+        && Collections.binarySearch(hashes, Trail.hash(Trail.tag(subscription))) >= 0;
   }
 
   /** Puts the posts that have left behind the {@code count} that remain. */

@@ -5,20 +5,23 @@ import org.nearwatch.core.wire.WireWriter;
 
 /**
  * What is owed for the results that some pages left out, because they were short and the store
- * could not tell what they were. It is one number however many those are.
+ * could not tell what they were, or because they were {@link Withheld}.
  *
  * @param owedAfter the reader may lack their matches that entered after this position
  */
-public record Waits(long owedAfter) {
-  public static final Waits NONE = new Waits(Long.MAX_VALUE);
+public record Waits(long owedAfter, Withheld withheld) {
+  public static final Waits NONE = new Waits(Long.MAX_VALUE, Withheld.NONE);
+
+  /** In place of the second number, from {@link ChangeProtocol#WITHHOLDING} on. */
+  private static final long WITHHELD_FOLLOW = -1;
 
   /** For one subscription, whose matches the reader has up to a position. */
   public static Waits of(long subscription, long after) {
-    return new Waits(Math.max(after, subscription - 1));
+    return new Waits(Math.max(after, subscription - 1), Withheld.NONE);
   }
 
   public Waits and(Waits other) {
-    return new Waits(Math.min(owedAfter, other.owedAfter));
+    return new Waits(Math.min(owedAfter, other.owedAfter), withheld.and(other.withheld));
   }
 
   public boolean areAny() {
@@ -27,12 +30,15 @@ public record Waits(long owedAfter) {
 
   /** The second number tells a gateway of 0.4.0 that its progress must wait for them. */
   void write(WireWriter out) {
-    out.i64(owedAfter).i64(areAny() ? 0 : Long.MAX_VALUE);
+    out.i64(owedAfter);
+    if (withheld.areAny()) {
+      withheld.write(out.i64(WITHHELD_FOLLOW));
+    } else {
+      out.i64(areAny() ? 0 : Long.MAX_VALUE);
+    }
   }
 
   static Waits read(WireReader in) {
-    Waits waits = new Waits(in.i64());
-    var _ = in.i64();
-    return waits;
+    return new Waits(in.i64(), in.i64() == WITHHELD_FOLLOW ? Withheld.read(in) : Withheld.NONE);
   }
 }

@@ -6,7 +6,9 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectArrayMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectFunction;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Collection;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
@@ -58,8 +60,8 @@ final class FrameWriter {
   private final WireWriter behind = new WireWriter();
   private final Long2IntOpenHashMap bodyNumbers = new Long2IntOpenHashMap();
 
-  /** The expiry of each body in the frame, by its number less one. */
-  private final LongArrayList expiries = new LongArrayList();
+  /** Each body in the frame, by its number less one. */
+  private final List<byte[]> framed = new ArrayList<>();
 
   private final long[] order = new long[Records.MAX_K];
   private final long[] stamps = new long[Records.MAX_K];
@@ -229,7 +231,7 @@ final class FrameWriter {
         numbers[rank] = bodyNumbers.get(order[rank]);
         int shard = isDated ? shards[rank] : RankedMatch.NO_SHARD;
         records[rank] = numbers[rank] > 0 ? null : find(request, order[rank], shard, fetched);
-        metOverdue |= isDated && !request.isRead && isOverdue(rank);
+        metOverdue |= isDated && !request.isRead && isOverdue(rank, position);
       }
     }
     if (metOverdue || !missing.isEmpty()) {
@@ -262,12 +264,9 @@ final class FrameWriter {
     return true;
   }
 
-  private boolean isOverdue(int rank) {
-    byte[] record = records[rank];
-    return numbers[rank] > 0
-        ? overdue.includes(order[rank], stamps[rank], expiries.getLong(numbers[rank] - 1))
-        : record != null
-            && overdue.includes(order[rank], stamps[rank], OverdueMatches.expiryOf(record));
+  private boolean isOverdue(int rank, long position) {
+    byte[] record = numbers[rank] > 0 ? framed.get(numbers[rank] - 1) : records[rank];
+    return record != null && overdue.includes(record, order[rank], stamps[rank], position);
   }
 
   private void gone(Request request, long before) {
@@ -335,7 +334,7 @@ final class FrameWriter {
     out = out.array().length > KEPT_BYTES ? new WireWriter(FIRST_BYTES) : out.clear();
     Arrays.fill(records, null);
     bodyNumbers.clear();
-    expiries.clear();
+    framed.clear();
     bodyBytes = 0;
     cutPosition = -1;
   }
@@ -361,7 +360,7 @@ final class FrameWriter {
       } else {
         out.varint(0).varint(cutPosition - order[rank]).bytes(record);
         bodyNumbers.put(order[rank], bodyNumbers.size() + 1);
-        expiries.add(OverdueMatches.expiryOf(record));
+        framed.add(record);
         bodyBytes += record.length;
         tally.bodies++;
       }

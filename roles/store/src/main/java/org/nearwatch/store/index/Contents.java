@@ -314,6 +314,24 @@ public final class Contents {
     return visit(Key.EXPIRY, fromMillis, 0, wallMillis, visitor);
   }
 
+  /** The latest time of day, up to a given one, for which {@link #visitExpired} gives nothing. */
+  public long sweptThrough(long wallMillis) throws IOException {
+    long[] through = {wallMillis};
+    for (Run run : runs) {
+      run.visit(
+          Key.EXPIRY,
+          Long.MIN_VALUE,
+          0,
+          through[0],
+          (expiry, doc) -> {
+            boolean isDue = run.states.isLive(doc) && expiringWith(run, doc) != null;
+            through[0] = isDue ? expiry - 1 : through[0];
+            return !isDue;
+          });
+    }
+    return through[0];
+  }
+
   /** The post that leaves when a doc expires, unless it was renewed since or cannot be read. */
   private @Nullable Stored expiringWith(Run run, int doc) throws IOException {
     byte[] record = renewals.expiryHolds(run, doc) ? recordIfSound(run, doc) : null;
