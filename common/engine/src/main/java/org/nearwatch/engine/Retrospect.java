@@ -52,7 +52,7 @@ public record Retrospect(long subscription, byte[] subscribe, long from, long to
       if (matches.size() == k()) {
         break;
       } else if (life.isLiveAt(to)) {
-        matches.add(date(life, matches.size(), isWhole && hasStayed(life, nearer)));
+        matches.add(date(life, matches.size(), isWhole, isWhole && hasStayed(life, nearer)));
       } else {
         lostAt = to;
       }
@@ -78,13 +78,16 @@ public record Retrospect(long subscription, byte[] subscribe, long from, long to
             .allMatch(at -> nearer.stream().filter(each -> each.isLiveAt(at)).count() < k());
   }
 
-  private RankedMatch date(Life life, int rank, boolean hasStayed) {
+  /** With all nearer lives known, no wait hides whether an old match has stayed. */
+  private RankedMatch date(Life life, int rank, boolean isKnown, boolean hasStayed) {
     RankedMatch match =
         rank < own.matches().size() && own.matches().get(rank).post() == life.post
             ? own.matches().get(rank)
             : new RankedMatch(life.post, life.rank, to, /* waited= */ true, life.shard);
-    return hasStayed && match.entered() > from
-        ? new RankedMatch(life.post, life.rank, from, /* waited= */ false, match.shard())
-        : match;
+    if (!isKnown || life.post > from || match.entered() <= from) {
+      return match;
+    }
+    long entered = hasStayed ? from : match.entered();
+    return new RankedMatch(life.post, life.rank, entered, /* waited= */ false, match.shard());
   }
 }

@@ -35,7 +35,8 @@ final class Expiries {
 
   /** Why these writes cannot be {@link #dated} yet, or null. */
   @Nullable Problem refusal(List<Write> writes, Plan plan) {
-    return !time.hasEarliest() && writes.stream().anyMatch(each -> needsTheTime(each.subject(), plan))
+    return !time.hasEarliest()
+            && writes.stream().anyMatch(each -> needsTheTime(each.subject(), plan))
         ? Problem.unavailable(NO_TIME + "; nothing was stored")
         : null;
   }
@@ -71,7 +72,8 @@ final class Expiries {
     if (plan.barsStores()) {
       return writes;
     }
-    long passed = marksOverdue(plan) ? Math.max(time.earliestMillis(), awaitedMillis) : Long.MIN_VALUE;
+    long passed =
+        marksOverdue(plan) ? Math.max(time.earliestMillis(), awaitedMillis) : Long.MIN_VALUE;
     long lifeEnd = time.latestMillis() + lifetimeMillis;
     return writes.stream().map(each -> dated(each, passed, lifeEnd)).toList();
   }

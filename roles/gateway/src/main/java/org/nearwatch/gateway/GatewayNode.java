@@ -295,7 +295,11 @@ public final class GatewayNode implements Node {
     FairShare.Log edits =
         (piece, answered) ->
             editor.send(
-                expiries.dated(piece, plans.plan(), doubtful), beganMillis, isAwaited, log, answered);
+                expiries.dated(piece, plans.plan(), doubtful),
+                beganMillis,
+                isAwaited,
+                log,
+                answered);
     Consumer<List<Outcome>> charged = admits ? room.charge(price, writer::position, done) : done;
     Runnable submit = () -> shares.send(payer, writes, beganMillis, isAwaited, edits, charged);
     if (doubtful == Long.MIN_VALUE) {

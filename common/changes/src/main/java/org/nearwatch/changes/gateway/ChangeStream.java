@@ -22,8 +22,8 @@ import org.nearwatch.core.plan.Plan;
  *
  * <p>A group that cannot answer holds back only the progress. When nothing is left to ask, the next
  * round starts without waiting. So it is with a result that is short at the aim, if the store
- * cannot tell what it was there: a later round has it whole, with all that entered meanwhile.
- * A result that is withheld waits in the same way. Confined to its loop.
+ * cannot tell what it was there: a later round has it whole, with all that entered meanwhile. A
+ * result that is withheld waits in the same way. Confined to its loop.
  */
 public final class ChangeStream {
   /** A group that nobody offers is mostly being split, and worth this wait to finish a round. */

@@ -77,7 +77,8 @@ final class Lap {
   }
 
   PageQuestion next(Part part, long aim) {
-    return new PageQuestion(group, owedAfter(), known, aim, cursor, part.toHash(), waits.withheld());
+    return new PageQuestion(
+        group, owedAfter(), known, aim, cursor, part.toHash(), waits.withheld());
   }
 
   void advance(Part part, Page page) {

@@ -1,6 +1,7 @@
 package org.nearwatch.changes.matcher;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.engine.RankedMatch;
@@ -33,17 +34,21 @@ record ChangedResult(
 
   /**
    * Of one whose posts come and go. A wait hides whether a post entered when it was posted, and an
-   * alert must not be lost, so then it did unless the reader has had a whole result since.
+   * alert must not be lost, so then it did unless the result is known to have lacked it at the
+   * reader's position.
    *
    * <p>A progress of 0.4.0 may have passed over a newcomer that takes existing posts. So if none of
    * its matches is as old as the reader's position, the reader may have had no result of it at all.
+   *
+   * @param wasWhole whether the copy knew the whole result at the reader's position
    */
   static ChangedResult ofMatches(
       SubscriptionKey key,
       byte[] owner,
       boolean takesExisting,
       List<RankedMatch> matches,
-      long after) {
+      long after,
+      BooleanSupplier wasWhole) {
     long[] order = new long[matches.size()];
     int added = 0;
     for (int rank = 0; rank < order.length; rank++) {
@@ -51,13 +56,18 @@ record ChangedResult(
       added |= matches.get(rank).entered() > after ? 1 << rank : 0;
     }
     boolean mayBeFirst = takesExisting && Integer.bitCount(added) == order.length;
-    long hiddenAfter = mayBeFirst ? key.position() : Math.max(key.position(), after);
     int movedUp = 0;
     for (int rank = 0; rank < order.length; rank++) {
       RankedMatch match = matches.get(rank);
       boolean asPosted =
-          match.waited() ? match.post() > hiddenAfter : match.entered() == match.post();
-      movedUp |= asPosted ? 0 : 1 << rank;
+          match.waited() ? match.post() > key.position() : match.entered() == match.post();
+      boolean wasLacking =
+          match.waited()
+              && match.post() <= after
+              && match.entered() > after
+              && !mayBeFirst
+              && wasWhole.getAsBoolean();
+      movedUp |= (asPosted && !wasLacking) ? 0 : 1 << rank;
     }
     return new ChangedResult(key, owner, order, added, movedUp & added, matches);
   }

@@ -8,7 +8,8 @@ import org.nearwatch.engine.Retrospect;
 
 /** A result of a page that was short at the page's position, or at the reader's. */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-record HiddenResult(SubscriptionKey key, byte[] owner, Retrospect retrospect, long after) {
+record HiddenResult(
+    SubscriptionKey key, byte[] owner, Retrospect retrospect, long after, boolean wasWhole) {
   /** What the reader is owed if the store has nothing to add. */
   Waits waits() {
     return retrospect.own().isShort() ? Waits.of(key.position(), after) : Waits.NONE;
@@ -19,6 +20,7 @@ record HiddenResult(SubscriptionKey key, byte[] owner, Retrospect retrospect, lo
     return result.isShort() || result.changedAt() <= after
         ? Optional.empty()
         : Optional.of(
-            ChangedResult.ofMatches(key, owner, retrospect.after() == 0, result.matches(), after));
+            ChangedResult.ofMatches(
+                key, owner, retrospect.after() == 0, result.matches(), after, () -> wasWhole));
   }
 }

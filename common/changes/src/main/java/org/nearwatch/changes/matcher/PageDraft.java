@@ -128,7 +128,10 @@ final class PageDraft {
     if (!withheld.isEmpty() && !mayWithhold) {
       return false;
     }
-    Waits waits = new Waits(owedAfter, Withheld.of(withheld.longStream().mapToObj(each -> Trail.hash(Trail.tag(each)))));
+    Waits waits =
+        new Waits(
+            owedAfter,
+            Withheld.of(withheld.longStream().mapToObj(each -> Trail.hash(Trail.tag(each)))));
     Page.Writer page = new Page.Writer(out, question, found.waits().and(waits));
     int[] numbers = new int[records.size()];
     long lastHash = -1;

@@ -78,6 +78,7 @@ final class PageSearch {
       Comparator.comparingLong(ChangedResult::hash);
 
   private final Engine engine;
+  private final CopyHistory history;
   private final PageQuestion question;
   private final Recalling recalling;
   private final List<HiddenResult> hidden = new ArrayList<>();
@@ -95,6 +96,9 @@ final class PageSearch {
   /** Those that the reader has as of a position at which they were short. */
   private final LongSet told = new LongOpenHashSet(0);
 
+  /** See {@link #filledSince}. */
+  private final Long2ObjectMap<LongSet> filled = new Long2ObjectOpenHashMap<>(0);
+
   /** By hash: those that have unsubscribed since. */
   private final Long2ObjectMap<List<SubscriptionKey>> departed = new Long2ObjectOpenHashMap<>();
 
@@ -107,7 +111,9 @@ final class PageSearch {
   private long toHash;
   private int matches;
 
-  private PageSearch(Engine engine, PageQuestion question, Recalling recalling) {
+  private PageSearch(
+      Engine engine, CopyHistory history, PageQuestion question, Recalling recalling) {
+    this.history = history;
     this.engine = engine;
     this.recalling = recalling;
     this.question = question;
@@ -121,7 +127,7 @@ final class PageSearch {
   static Found run(
       Engine engine, CopyHistory history, PageQuestion asked, int wanted, Recalling recalling) {
     PageQuestion question = asked.after() < history.began() ? asked.owingAll() : asked;
-    PageSearch search = new PageSearch(engine, question, recalling);
+    PageSearch search = new PageSearch(engine, history, question, recalling);
     List<CopyHistory.Step> later = history.backTo(question.at());
     IntArrayList hashes;
     search.others =
@@ -234,15 +240,7 @@ final class PageSearch {
   }
 
   private void noteTold(CopyHistory.Step step) {
-    forEachPastInRange(
-        step,
-        past -> {
-          if (past instanceof Trail.Standing wait
-              && wait.isShort()
-              && wait.lostAt() <= question.after()) {
-            told.add(past.subscription());
-          }
-        });
+    forEachPastInRange(step, past -> noteIfShortAt(question.after(), past, told));
   }
 
   private static boolean endsAWait(Trail.Past past) {
@@ -336,7 +334,8 @@ final class PageSearch {
       long from = Math.max(question.owedAfter(), subscribe);
       var retrospect =
           new Retrospect(subscribe, records.apply(subscribe), from, question.at(), then);
-      hidden.add(new HiddenResult(key, owner, retrospect, question.owedAfter()));
+      boolean wasWhole = wasWhole(subscribe, then, question.owedAfter());
+      hidden.add(new HiddenResult(key, owner, retrospect, question.owedAfter(), wasWhole));
       matches += retrospect.k();
     } else if (then.isShort()) {
       waits = waits.and(Waits.of(subscribe, question.owedAfter()));
@@ -345,8 +344,41 @@ final class PageSearch {
           wasWithheld(subscribe) || (then.lostAt() > question.after() && hasWaited.test(subscribe));
       long after = isOwed ? question.owedAfter() : question.after();
       if (then.changedAt() > after) {
-        add(ChangedResult.ofMatches(key, owner, takesExisting, then.matches(), after));
+        add(
+            ChangedResult.ofMatches(
+                key,
+                owner,
+                takesExisting,
+                then.matches(),
+                after,
+                () -> wasWhole(subscribe, then, after)));
       }
+    }
+  }
+
+  /** Whether this copy is known to have had a whole result at an earlier position. */
+  private boolean wasWhole(long subscription, DatedResult then, long position) {
+    return position >= Math.max(history.began(), history.since())
+        && !(then.isShort() && then.lostAt() <= position)
+        && !filledSince(position).contains(subscription);
+  }
+
+  /** Those that were short at a position, and whose wait has ended. */
+  private LongSet filledSince(long position) {
+    return filled.computeIfAbsent(
+        position,
+        _ -> {
+          LongSet some = new LongOpenHashSet(0);
+          for (CopyHistory.Step step : history.after(position)) {
+            forEachPastInRange(step, past -> noteIfShortAt(position, past, some));
+          }
+          return some;
+        });
+  }
+
+  private static void noteIfShortAt(long position, Trail.Past past, LongSet subscriptions) {
+    if (past instanceof Trail.Standing wait && wait.isShort() && wait.lostAt() <= position) {
+      subscriptions.add(past.subscription());
     }
   }
 

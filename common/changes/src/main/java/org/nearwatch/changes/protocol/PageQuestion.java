@@ -34,11 +34,17 @@ public record PageQuestion(
   public static PageQuestion read(WireReader in) {
     var read =
         new PageQuestion(
-            in.varint(), in.varlong(), in.varlong(), in.varlong(), in.varlong(), in.varlong(), in.hasMore() ? Withheld.read(in) : Withheld.NONE);
+            in.varint(),
+            in.varlong(),
+            in.varlong(),
+            in.varlong(),
+            in.varlong(),
+            in.varlong(),
+            in.hasMore() ? Withheld.read(in) : Withheld.NONE);
     if (read.owedAfter < 0
         || read.owedAfter > read.after
         || read.owedAfter >= read.at
- || read.after > read.at
+        || read.after > read.at
         || read.fromHash < 0
         || read.fromHash >= read.toHash
         || read.toHash > Part.HASHES) {

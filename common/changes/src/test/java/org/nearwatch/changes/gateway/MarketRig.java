@@ -73,6 +73,9 @@ final class MarketRig implements ChangeSink {
   /** Whether the store tells a result's past at once, and not only when it has filled that. */
   boolean recallsAtOnce;
 
+  /** Whether it has forgotten its past. */
+  boolean recallsNothing;
+
   /** How long the reader takes for a page. */
   int pageMillis;
 
@@ -126,7 +129,9 @@ final class MarketRig implements ChangeSink {
 
     private void recall(Retrospect question, Consumer<DatedResult> done, int leftMillis) {
       SubscriptionView view = engine.view(question.subscription());
-      if (recallsAtOnce || view == null || !view.isShort()) {
+      if (recallsNothing) {
+        env.loop().execute(() -> done.accept(null));
+      } else if (recallsAtOnce || view == null || !view.isShort()) {
         DatedResult result =
             question.resolve(
                 searches

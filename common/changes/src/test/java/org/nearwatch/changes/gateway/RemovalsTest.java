@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.changes.protocol.Cause;
 import org.nearwatch.core.plan.Plan.RejectedException;
 import org.nearwatch.testkit.Market.Listing;
@@ -109,6 +110,36 @@ class RemovalsTest {
     assertThat(rig.causesOf(search, before)).containsOnly(Cause.NEW);
     assertThat(rig.causesOf(search, during)).containsExactly(Cause.NEW);
     assertThat(rig.causesOf(search, posts.get(3))).containsExactly(Cause.MOVED_UP);
+  }
+
+  /** The reader's position lies in the wait, and nobody can tell any more what it had there. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMatchThatWasNewInAWaitIsNotRepeatedAsOneThatMovedUp(boolean restarts) {
+    MarketSearch search = subscribe("bike", 1, false);
+    List<Listing> posts = ladder(2);
+    Listing far = post("bike", 1000);
+    rig.awaitProgress();
+    rig.refills = _ -> false;
+    rig.recallsAtOnce = true;
+    posts.forEach(rig.market::remove);
+    Listing best = post("bike", 500);
+    rig.awaitProgress();
+    assertThat(rig.isShort(search)).isTrue();
+    long inTheWait = rig.progress.getLast();
+    rig.stream.close();
+    rig.recallsNothing = true;
+    rig.refills = _ -> true;
+    rig.world.runFor(500);
+    if (restarts) {
+      rig.copies.forEach(MarketRig.Copy::forget);
+    }
+
+    rig.open(inTheWait);
+    rig.awaitProgress();
+
+    assertThat(rig.causesOf(search, best)).containsOnly(Cause.NEW);
+    assertThat(rig.causesOf(search, far)).isEmpty();
   }
 
   @Test

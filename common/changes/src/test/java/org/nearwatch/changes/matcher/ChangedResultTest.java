@@ -6,20 +6,19 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.engine.RankedMatch;
-import org.nearwatch.testkit.KnownBug;
 
 class ChangedResultTest {
-  /** It entered when it was posted, at 5. The reader is at 6, and a fill dated it 7. */
+  /**
+   * It entered when it was posted, at 5. The reader is at 6, inside a wait, and a fill dated it 7.
+   */
   @Test
-  @KnownBug(
-      value = "a match whose entry a wait has hidden is repeated as one that moved up",
-      failsWith = "[moved up]")
   void aMatchThatNeverLeftHasNotMovedUp() {
     var match = new RankedMatch(5, 0, 7, /* waited= */ true, RankedMatch.NO_SHARD);
     var key = new SubscriptionKey(1, 0, 0, 0, 0);
 
     var result =
-        ChangedResult.ofMatches(key, new byte[0], /* takesExisting= */ false, List.of(match), 6);
+        ChangedResult.ofMatches(
+            key, new byte[0], /* takesExisting= */ false, List.of(match), 6, () -> false);
 
     assertThat(result.hasMovedUp(0)).as("moved up").isFalse();
   }

@@ -245,7 +245,9 @@ class PageSearchTest {
           PageSearch.run(
               engine, history, question, 1 + random.nextInt(1000), PageSearch.Recalling.NONE);
       var out = new WireWriter();
-      assertThat(new PageDraft(question, some, records::get, 1, 1).write(out, NONE_OVERDUE, /* mayWithhold= */ true))
+      assertThat(
+              new PageDraft(question, some, records::get, 1, 1)
+                  .write(out, NONE_OVERDUE, /* mayWithhold= */ true))
           .isTrue();
       Page page = Page.read(question, false, new WireReader(out.toBytes()));
       page.forEach(
