@@ -494,8 +494,8 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-replaced-record-not-dead-lettered](bug-replaced-record-not-dead-lettered.md): A bad Kafka record that a later one replaced was not reported.
 - [bug-test-counts-class-loading](bug-test-counts-class-loading.md): A test of allocation counted the loading of classes.
 - [upgrade-test-and-old-changes](upgrade-test-and-old-changes.md): The upgrade from 0.4.0 failed one check, for a bug of that release.
-- [bug-just-expired-post-enters](bug-just-expired-post-enters.md): A post that has only just expired enters results (open).
-- [bug-repeat-is-moved-up](bug-repeat-is-moved-up.md): A repeated match comes as `moved_up` (open).
+- [bug-just-expired-post-enters](bug-just-expired-post-enters.md): A post that had only just expired entered results.
+- [bug-repeat-is-moved-up](bug-repeat-is-moved-up.md): A repeated match came as `moved_up`.
 - [bug-paused-leader-steps-down](bug-paused-leader-steps-down.md): A leader on crowded cores steps down while another log node restarts.
 - [bug-swollen-batch-test-flaky](bug-swollen-batch-test-flaky.md): A test of swollen batches failed on a loaded machine.
 - [bug-full-link-starves-readers](bug-full-link-starves-readers.md): A backlog of fills made the store refuse what readers waited for.
@@ -505,7 +505,7 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-dead-shard-stops-batch](bug-dead-shard-stops-batch.md): An edit to a dead shard fails the later lines of its batch.
 - [bug-delete-with-a-body](bug-delete-with-a-body.md): A DELETE's body was dropped, or was refused after the write had left.
 - [bug-late-put-undoes-withdrawal](bug-late-put-undoes-withdrawal.md): A keyed PUT or DELETE that came late undid a newer write.
-- [bug-post-shows-both-versions](bug-post-shows-both-versions.md): A `POST` that reuses a live id shows beside the old post (open).
+- [bug-post-shows-both-versions](bug-post-shows-both-versions.md): A `POST` that reuses a live id showed beside the old post.
 - [bug-reset-hides-refusal](bug-reset-hides-refusal.md): A client saw a reset in place of 414, 431 or 400.
 - [bug-wider-window-admits-late-try](bug-wider-window-admits-late-try.md): A widened retry window let a forgotten write in again.
 - [bug-change-readers-not-counted](bug-change-readers-not-counted.md): Placement did not count the readers of all changes.
@@ -661,7 +661,9 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-fast-clock-keeps-posts](bug-fast-clock-keeps-posts.md): A fast clock gives a post too long a lifetime (partly open).
 - [bug-fast-majority-expires-posts](bug-fast-majority-expires-posts.md): Fast clocks on most of the hosts that were up expired posts early.
 - [bug-restarts-stop-log-erasure](bug-restarts-stop-log-erasure.md): A log node that restarted daily never erased its old feed.
-- [bug-expired-posts-after-outage](bug-expired-posts-after-outage.md): After an outage of the store, streams got posts that had expired (open for lifetimes).
+- [bug-expired-posts-after-outage](bug-expired-posts-after-outage.md): After an outage of the store, streams got posts that had expired.
+- [bug-overdue-match-stops-group](bug-overdue-match-stops-group.md): One expired post that nobody could read stopped its group's changes.
+- [bug-restart-makes-match-overdue](bug-restart-makes-match-overdue.md): After a matcher's restart, a match that had entered in time was held back.
 - [bug-checker-owes-an-expired-post](bug-checker-owes-an-expired-post.md): The fault tests' checker demanded a result for a post that came expired.
 
 ### Access

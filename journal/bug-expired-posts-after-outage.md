@@ -27,5 +27,26 @@ whose rounds are always old. A matcher follows no roster, so it fetches the host
 **Cost.** While such a post is unswept, its watches wait, and so do all changes of its group. That lasts as long as the backlog, or as its shard is down. A tester of the fix pointed out that a post which no store node can read is never swept,
 and that a matcher which restarts takes all its matches to have entered then, so that it holds more than it must. Each body that is sent has its expiry read, which was not timed.
 
-**Still open.** A post whose expiry comes from `post_lifetime_seconds` may have been renewed, which only the store knows. To hold it could be for ever, and to ask would put a lookup and a wait on most moves in a cluster that renews nightly.
-A fix needs the sweeps to say in the feed how far they have come. `norOneWhoseLifetimeEndedThere` is expected to fail.
+Both are mended: see [the one](bug-overdue-match-stops-group.md) and [the other](bug-restart-makes-match-overdue.md).
+
+## Lifetimes
+
+That fix left out posts whose expiry comes from `post_lifetime_seconds`. They may have been renewed, which only the store knows. Only the last option was built.
+
+| Option | Why it lost |
+|---|---|
+| Ask the store about each such match | With the store down, a new watch of almost any result would wait, in a cluster that renews nightly. And a removed post's renewal is gone, so a slow reader's rounds would never be cleared |
+| A remove says that sweeps are late, and its results drop their spares | The one mechanism that would replace all of this, since fills already wait for the sweep. But it changes a record and the reaches that all copies must agree on, floods a store that is catching up, and lets an unreadable post in |
+| Hold every post with a lifetime while sweeps are late | One dealer's mass expiry would stall everybody's moves |
+| **Matchers keep asking the store by which time no live post expires** | Chosen. The answers from before an outage clear all that moved up before it |
+
+A post with a lifetime counts as expiring at the later of its record's time and the last answer from at or before the result's position. The answer needs no clock of the store's: it is the earliest expiry in the index.
+
+**Tests.** `norOneWhoseLifetimeEndedThere`, which was a known bug, `oneWhoseRenewedLifetimeHasEndedDoesNot`, and `aRenewedPostMovesUpAtOnceAndAnOutageOfTheStoreDoesNotHoldItBack` for the other side.
+
+**Cost.** The call `SWEPT`, at format level 2: four asks a second from each matcher to each shard, only in a cluster with lifetimes. Not timed. While any shard is down or over 2 s late, a post that moves up after its first lifetime waits, renewed or not.
+
+**Still open**, each with a test that is expected to fail:
+
+- A renewal that shortens a lifetime, or gives the first, leaves a record that says too much (`norDoesOneWhoseRenewalShortenedIt`). Only the third option covers that.
+- A matcher that restarts forgets the answers, so while a shard is down it holds renewed posts that had moved up (`aRestartHoldsBackNoRenewedPost`). This fix caused that delay. To send them would send the expired ones too. The answers would have to be saved with each copy.

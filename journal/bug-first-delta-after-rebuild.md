@@ -19,3 +19,8 @@ until a read has shown the result, or a gateway has been healthy 10 s later. At 
 
 **Still open.** If `known_at` is from before the store's past, which is about a minute, the matches are repeated. Whether one was ever pushed out then rests on posts that are erased, and to leave it out might leave the reader
 without it. That cannot be fixed on the server. `RebuildsTest.soItDoesIfTheStoreHasForgottenThatTime` shows it.
+
+**Why no server can mend it.** Take k = 1, a match M, and a reader that resumes with `known_at`. In one history nothing happens. In another, a nearer post comes, the reader is sent it, and it is withdrawn.
+Both readers say the same, since `known_at` only means "as of this position or later". Once the group is rebuilt, the feed trimmed and the store's past over, no node holds anything that tells the two apart, and the second reader must be sent M. So the first is too.
+To keep the evidence would break the promises of erasure and of bounded disks. To wait for a store that is down does not help, as its past begins when its copies are loaded. To wait for one that is late trades a repeat for a late result, and may outlast that past.
+Only a reader that named what it holds could be spared, which is a new API.

@@ -17,12 +17,15 @@ My first version let the next write follow those removes directly. A checker of 
 Both clients give every post an id, so this puts the store on the path of nearly all posts. Two things keep them from depending on it:
 
 - The lookup takes a live copy's present, however far behind. The log sees from its retry keys whether the id was written since, and only then does the gateway wait for the feed's end.
-- A shard that leaves a lookup unanswered for 3 s counts as silent until it answers again, and its posts go as before. It is asked for an id that no post can have. My first version asked for the one that had failed, so one damaged record kept the shard silent for good.
+- A shard that leaves a lookup unanswered for 3 s counts as silent until it answers again, and its posts do not wait for it. It is asked for an id that no post can have. My first version asked for the one that had failed, so one damaged record kept the shard silent for good.
 
 A tester later saw both versions for 0.1 s after a shard had answered a `PUT` again, since only the probe ended its silence. Any answer now does (`EditorTest.anyAnswerEndsAShardsSilence`).
 
-**What is left.** While a shard is silent, both versions still show. Nobody else knows which ids are live, so the only other answer is 503 to every post with an id. That would turn an outage of the store into one of all posts, which go on today.
-`ExpiredPostsTest.norDoesItWhileTheStoreIsDown` is expected to fail.
+**While a shard is silent**, both versions still showed. Nobody else knows which ids are live, so the post must be refused. To refuse all would turn an outage of the store into one of all posts, and of their retries.
+But the log does know, as long as its retry keys hold the whole feed. So the gateway sends a repost that says what is true without a store: nothing was live at position 0. The log answers a retry, stores an id that it has never seen,
+and calls the rest stale, which becomes 503. The tests are `ExpiredPostsTest.whileTheStoreIsDownItIsRefusedAndANewIdIsNot` and `EditorTest.aSilentShardRefusesThePostsOfIdsThatTheLogCannotCallUnused`.
+
+That costs availability. Past 16 million positions, or after a restore or a forced recovery, every new `POST` with an id gets 503 while its shard has no live copy, and so do the later lines of its batch. Both clients give each post an id, and retry for a minute.
 
 **Tests.** `ExpiredPostsTest.aPostThatReusesALiveIdNeverShowsBesideTheOldOne` failed before. `EditorTest` has the race with a put, the retry and the silent shard.
 
