@@ -26,6 +26,6 @@ The old rule had no overflow in 4,000 seeds. My guess is that its spare room als
 A full disk is worse than a slow catch-up, so the change was undone.
 
 **Fix, of the first.** A step makes no large file, since new bodies are cut into files one by one. A fetch does, which ends a file only between chunks, and so does a disk that has shrunk. The rule of six stays. A matcher that is short of space now cuts
-any file of over three times the usual size into usual ones, and is then like one that never had it. `BodyStoreTest.oneOutsizedFileIsCutUpOnceSpaceIsShort` shows it.
+any file of over three times the usual size into usual ones, and is then like one that never had it. `BodyStoreTest.oneOutsizedFileIsCutUpOnceSpaceIsShort` shows it, and `FullDiskTest.anOutsizedFileIsCutUp…` that a matcher starts that round by itself.
 
 **Cost.** One more rewrite of such a file, for which three times its size must be free.

@@ -24,3 +24,23 @@ An operator who knows that no log disk went back says so with the empty file `fi
 **Tests.** `ForgottenWritesTest.aFolderWithNoChecksumIsRefused…`, `aFolderWithNoChecksumIsUsedOnce…` and `anOldFolderIsRefusedIfItKeptAForgottenPost…`.
 
 **Cost.** The first start after 0.1.0 reads the retained feed once, where it has posts. That was not timed.
+
+## A folder that lacks writes
+
+**Wrong guess.** Above, that finding a lacking post takes a replay of the whole group, and so a whole feed. A result is the nearest of a set, so a sound state takes none of the feed's posts again, from wherever they are offered.
+
+**How it showed.** On real processes: 0.1.0 took 50 posts that nobody wanted, all log disks went back, and it gave those positions to three matching posts while the matchers were down. After the upgrade the result lacked them, and the cluster was healthy.
+
+**Fix.** Before a folder with no runs is used, each checkpoint that no checksum covers is given the retained feed up to its position (`StateCheck`). It is refused if it takes a post, lacks a subscription that the feed leaves live, or has one that the feed ends.
+
+| option | verdict |
+|---|---|
+| Refuse every folder of 0.1.0 whose feed is not whole | What a release stored must open, and nearly every feed is trimmed |
+| Mend the state with what it lacks | The folder is then known to be of another history, and may be wrong at trimmed positions too. The other holder's may be sound |
+| **Refuse it, unless an operator vouches** | Chosen. An empty folder then fetches or rebuilds the group. `files/vouched` keeps the last copy from being lost for one post |
+
+**Tests.** `ForgottenWritesTest.anOldFolderIsRefusedIfItLacksWrites…` and `aSoundOldFolderIsUsed…`, and `StoredClusterIT` for a sound folder of the real release.
+
+**Cost.** The first start after 0.1.0 loads each checkpoint twice, and matches the retained feed without routers. That was not timed on a full feed.
+
+**Still open, and no fix is possible.** At trimmed positions a sound and a spoiled execution leave the same bytes on all disks (`…IsRefusedIfTheWritesThatItLacksAreTrimmed`).

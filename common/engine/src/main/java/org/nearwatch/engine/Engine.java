@@ -395,11 +395,17 @@ public final class Engine {
    *     stand where it had been removed
    */
   public long rewind() {
+    rewindToStart();
+    lastPosition = Arrays.stream(referencedPositions()).max().orElse(0);
+    return lastPosition;
+  }
+
+  /** The same for all posts. One that it has seen makes no {@link #insertions insertion}. */
+  public void rewindToStart() {
     if (hasSpares()) {
       throw new IllegalStateException("an engine whose posts can leave cannot be rewound");
     }
-    lastPosition = Arrays.stream(referencedPositions()).max().orElse(0);
-    return lastPosition;
+    lastPosition = 0;
   }
 
   /** Snapshots, splits and merges carry these. */

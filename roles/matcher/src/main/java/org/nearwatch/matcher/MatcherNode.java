@@ -69,6 +69,7 @@ public final class MatcherNode implements Node {
     private final Copies copies;
     private final DiskMeter disk;
     private final RoomMeter room;
+    private final long heapRoomBytes;
     private final Reclaimer reclaimer;
     private final Erasure erasure;
     private final Matching matching;
@@ -100,6 +101,7 @@ public final class MatcherNode implements Node {
       reached = HistoryCheck.reached(storage);
       copies = new Copies(storage);
       disk = new DiskMeter(env, spec, storage);
+      heapRoomBytes = heap.roomBytes();
       room = new RoomMeter(heap, disk, storage, copies);
       matching = new Matching(env, cluster, self, storage, copies, room, this::onChange);
       LastCopies lastCopies = matching.lastCopies();
@@ -152,7 +154,9 @@ public final class MatcherNode implements Node {
         if (storage.checkpoints().isEmpty() && Math.max(reached, folders.history()) == 0) {
           onChecked(0);
         } else {
-          check = new HistoryCheck(env, logs, storage, folders.history(), plans, this::onChecked);
+          check =
+              new HistoryCheck(
+                  env, logs, storage, folders.history(), heapRoomBytes, plans, this::onChecked);
         }
       }
     }

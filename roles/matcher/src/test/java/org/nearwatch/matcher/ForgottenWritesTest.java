@@ -7,19 +7,23 @@ import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Step;
+import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimDisk;
 
 /** All nodes start again, and the log has forgotten writes that the matchers have checkpointed. */
 class ForgottenWritesTest {
   private static final List<String> OTHERS = List.of("r1", "r2", "m1", "m2", "m3");
 
-  private final BackEnd cluster = new BackEnd(1, BackEnd.PATIENT);
+  private BackEnd cluster = new BackEnd(1, BackEnd.PATIENT);
   private long forgottenThrough;
 
   @Test
@@ -189,6 +193,94 @@ class ForgottenWritesTest {
     assertThat(cluster.status("m3").troubles())
         .extracting(Trouble::harm)
         .containsExactly(Trouble.Harm.LOST);
+  }
+
+  /** Its checksum is of an earlier position, as 0.1.0's says nothing of any. */
+  @ParameterizedTest
+  @ValueSource(strings = {"posts", "subscribes", "unsubscribes"})
+  void anOldFolderIsRefusedIfItLacksWritesAtPositionsThatItHasSeen(String writes)
+      throws IOException {
+    byte[] mark = markAtRest();
+    forgetAtRest(() -> cluster.history.postUnwanted(100));
+    makeOldWith(mark);
+    for (SubscriptionKey key : cluster.history.standing()) {
+      switch (writes) {
+        case "posts" -> cluster.history.post();
+        case "subscribes" -> cluster.history.subscribe(/* stands= */ true);
+        default -> cluster.history.end(key);
+      }
+    }
+    cluster.history.postUnwanted(100);
+    rest();
+    OTHERS.forEach(cluster::start);
+    cluster.world.runFor(10_000);
+
+    assertThat(cluster.liveGroups("m3")).as("groups that are served").isEmpty();
+    assertThat(cluster.status("m3").troubles())
+        .singleElement()
+        .extracting(Trouble::words)
+        .asString()
+        .contains("lacks writes", "files/vouched");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 1L << 30})
+  void aSoundOldFolderIsUsedWhateverTheHeapThatItIsCheckedIn(long roomBytes) throws IOException {
+    byte[] mark = markAtRest();
+    cluster.setLoaded(true);
+    cluster.world.runFor(2000);
+    for (int group : cluster.split(1, 3)) {
+      cluster.change(new Step.AddCopy(group, "m3", "test"));
+    }
+    cluster.awaitCopies();
+    cluster.node("m3").kill();
+    makeOldWith(mark);
+    cluster.setHeapRoom(roomBytes);
+    cluster.start("m3");
+    cluster.await("the check", () -> !cluster.files("m3", "provenance").isEmpty());
+
+    cluster.setHeapRoom(1L << 30);
+    cluster.restartOn("m3", cluster.node("m3").disk());
+    cluster.assertExact();
+    assertThat(cluster.figure("m3", "copies_fetched_total")).isZero();
+  }
+
+  @Test
+  @KnownBug(
+      value = "nothing is left to compare a folder with at positions that the log has trimmed",
+      failsWith = "[groups that are served]")
+  void anOldFolderIsRefusedIfTheWritesThatItLacksAreTrimmed() throws IOException {
+    cluster = new BackEnd(1, BackEnd.FORGETFUL);
+    byte[] mark = markAtRest();
+    forgetAtRest(() -> cluster.history.postUnwanted(100));
+    makeOldWith(mark);
+    IntStream.range(0, 100).forEach(_ -> cluster.history.post());
+    rest();
+    long reusedThrough = cluster.history.position();
+    // The old release runs on, and checks nothing.
+    vouchFor("m3");
+    List.of("r1", "r2", "m3").forEach(cluster::start);
+    cluster.wipe("m1", "m2");
+    cluster.setLoaded(true);
+    cluster.awaitTrimmed(reusedThrough);
+    rest();
+    cluster.node("m3").kill();
+    cluster.node("m3").disk().delete("vouched");
+    makeOldWith(mark);
+    cluster.start("m3");
+    cluster.world.runFor(10_000);
+
+    assertThat(cluster.liveGroups("m3")).as("groups that are served").isEmpty();
+  }
+
+  private byte[] markAtRest() throws IOException {
+    rest();
+    return cluster.node("m1").disk().readAll("feed-mark");
+  }
+
+  private void makeOldWith(byte[] mark) throws IOException {
+    makeOld("m3");
+    cluster.node("m3").disk().writeAtomically("feed-mark", mark, mark.length);
   }
 
   private void vouchFor(String matcher) throws IOException {

@@ -3,6 +3,7 @@ package org.nearwatch.matcher;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -105,6 +106,34 @@ class FullDiskTest {
     disk.setCapacityBytes(disk.usedBytes());
 
     assertGetsOut();
+  }
+
+  /** It has no garbage, and no period ends. Six times the file is not free, and three times is. */
+  @Test
+  void anOutsizedFileIsCutUpAsSoonAsItLeavesNothingSpare() throws IOException {
+    disk.setCapacityBytes(SimDisk.AMPLE_BYTES);
+    cluster.world.runFor(1000);
+    hoard(HOARD, HOARD);
+    cluster.split(1, 2);
+    cluster.awaitCopies();
+    cluster.world.runFor(1000);
+    long outsized = largestFileOfBodies();
+    assertThat(outsized).isGreaterThan(HOARD * BODY_BYTES / 2);
+
+    disk.setCapacityBytes(cluster.figure("m1", "disk_bytes") + 7 * outsized / 2);
+    cluster.world.runFor(3000);
+
+    assertThat(largestFileOfBodies()).isLessThan(outsized / 6);
+    assertExactAndDurable();
+    assertThat(cluster.figure("m1", "disk_fallbacks_total")).isZero();
+  }
+
+  private long largestFileOfBodies() throws IOException {
+    long largest = 0;
+    for (String file : cluster.files("m1", "bodies")) {
+      largest = Math.max(largest, disk.readAll(file).length);
+    }
+    return largest;
   }
 
   /** The copies have a claim to every file, so compaction can delete none. */

@@ -28,7 +28,7 @@ import org.nearwatch.replica.MarkFile;
 public final class FeedMark {
   static final String FILE = "feed-mark";
 
-  /** An empty file, by which an operator vouches for a folder that has no point at all. */
+  /** An empty file, by which an operator vouches for a folder that cannot prove its history. */
   public static final String VOUCHED = "vouched";
 
   /** Version 1 has only the newest point. */

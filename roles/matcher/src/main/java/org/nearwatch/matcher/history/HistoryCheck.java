@@ -15,7 +15,6 @@ import org.nearwatch.feed.FeedCheck;
 import org.nearwatch.feed.History;
 import org.nearwatch.feed.PlanFollower;
 import org.nearwatch.feed.Runs;
-import org.nearwatch.matcher.disk.BodyStore;
 import org.nearwatch.matcher.disk.Claims;
 import org.nearwatch.matcher.disk.FeedMark;
 import org.nearwatch.matcher.disk.GroupCheckpoint;
@@ -32,8 +31,8 @@ import org.slf4j.LoggerFactory;
  * one.
  *
  * <p>The newest checksum that the log can judge speaks for all before it. What the disk has seen
- * since is judged by a {@link BodyCheck}. Bodies cannot show a post that the folder lacks, so one
- * with no checksum and no runs needs an operator's word.
+ * since is judged by a {@link BodyCheck}, and if it notes no runs by a {@link StateCheck}. Neither
+ * sees past a trim, so a folder that should have had a checksum needs an operator's word.
  */
 public final class HistoryCheck {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryCheck.class);
@@ -47,7 +46,8 @@ public final class HistoryCheck {
 
   private final Env env;
   private final List<Address> logs;
-  private final BodyStore bodies;
+  private final Storage storage;
+  private final long roomBytes;
   private final Provenance provenance;
   private final Tips tips;
   private final PlanFollower plans;
@@ -63,11 +63,13 @@ public final class HistoryCheck {
 
   private boolean differs;
   private boolean unproven;
+  private boolean lacksWrites;
 
   /**
    * Begins to ask.
    *
    * @param leaptTo where the last leap that the folder has seen landed
+   * @param roomBytes how much of the heap engines may take
    * @param passed is given the position through which the folder's bodies are the log's
    */
   public HistoryCheck(
@@ -75,6 +77,7 @@ public final class HistoryCheck {
       List<Address> logs,
       Storage storage,
       long leaptTo,
+      long roomBytes,
       PlanFollower plans,
       LongConsumer passed) {
     this.env = env;
@@ -83,7 +86,8 @@ public final class HistoryCheck {
     provenance = storage.provenance();
     tips = storage.tips();
     this.passed = passed;
-    bodies = storage.bodies();
+    this.storage = storage;
+    this.roomBytes = roomBytes;
     marks = new ArrayDeque<>(storage.feedMark().atStart());
     reached = reached(storage);
     seen = Math.max(reached, leaptTo);
@@ -192,16 +196,31 @@ public final class HistoryCheck {
     new BodyCheck(
         env,
         logs,
-        bodies,
+        storage.bodies(),
         new Claims.Span(position, reached),
         plans.plan().losses(),
         notesNoRuns() ? BodyCheck.Depth.ALL : BodyCheck.Depth.LAST,
         same -> {
           differs = !same;
           if (same) {
-            agreed.run();
+            checkStatesAfter(position, agreed);
           }
         });
+  }
+
+  private void checkStatesAfter(long position, Runnable agreed) {
+    if (isVouchedByOperator || !notesNoRuns()) {
+      agreed.run();
+      return;
+    }
+    BooleanConsumer judged =
+        same -> {
+          lacksWrites = !same;
+          if (same) {
+            agreed.run();
+          }
+        };
+    var _ = new StateCheck(env, logs, storage, plans.plan(), position, roomBytes, judged);
   }
 
   /**
@@ -211,6 +230,13 @@ public final class HistoryCheck {
     status.position(seen);
     if (differs) {
       status.trouble(Trouble.Harm.LOST, "its folder has seen another feed than the log's" + REMEDY);
+    } else if (lacksWrites) {
+      status.trouble(
+          Trouble.Harm.LOST,
+          "its folder is of an earlier release, and lacks writes that the log's feed has, so it"
+              + " serves nothing. Start it on an empty one. Or, to keep its results as they are,"
+              + " start it again with an empty file files/"
+              + FeedMark.VOUCHED);
     } else if (unproven) {
       status.trouble(
           Trouble.Harm.LOST,
