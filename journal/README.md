@@ -425,6 +425,9 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-fetch-without-pause](bug-fetch-without-pause.md): A disk whose reads failed was sent its shard again and again.
 - [bug-unreadable-record-stops-shard](bug-unreadable-record-stops-shard.md): One record that no store node could read stopped backups, repairs and in the end all writes.
 - [bug-scar-spreads-damage](bug-scar-spreads-damage.md): A backup lacked records that only its source could not read.
+- [bug-damaged-row-stops-shard](bug-damaged-row-stops-shard.md): A row that no store node could read stopped its shard, or all its expiry.
+- [bug-scar-keeps-drain-from-ending](bug-scar-keeps-drain-from-ending.md): Beside a record that no store node could read, a drain never ended.
+- [bug-scar-stops-erasure](bug-scar-stops-erasure.md): A record that no store node can read keeps its neighbours from being erased (open).
 - [bug-stale-holder-refuses-scar](bug-stale-holder-refuses-scar.md): A holder with a stale copy never took a scarred one.
 - [bug-lost-finalize-lets-old-release-in](bug-lost-finalize-lets-old-release-in.md): After a lost finalize, 0.4.0 restored a backup and let renewed posts expire.
 - [bug-lost-subscribe-never-erased](bug-lost-subscribe-never-erased.md): A subscription that a forced recovery had lost was never erased.

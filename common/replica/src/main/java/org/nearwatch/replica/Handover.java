@@ -29,6 +29,9 @@ public final class Handover {
   public interface Listener {
     /** The answer holds only while the plan is still of the version that the offer named. */
     void onSafeElsewhere(int group, long planVersion);
+
+    /** The same, for all but what a holder has {@linkplain Lender.Holdings#lacks said} it lacks. */
+    default void onSafeElsewhereBut(byte[] lacking, int shard, long planVersion) {}
   }
 
   private final Env env;
@@ -86,8 +89,14 @@ public final class Handover {
         throw new MalformedException("an offer got no answer of its kind");
       }
       List<Integer> safe = in.list(WireReader::varint);
+      Map<Integer, byte[]> lacking = new TreeMap<>();
+      while (in.hasMore()) {
+        lacking.put(in.varint(), in.bytes());
+      }
       link.close();
       onClosed(link);
+      lacking.keySet().retainAll(groups);
+      lacking.forEach((shard, what) -> listener.onSafeElsewhereBut(what, shard, planVersion));
       groups.stream()
           .filter(safe::contains)
           .forEach(group -> listener.onSafeElsewhere(group, planVersion));

@@ -7,6 +7,7 @@ import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.LinkHandler;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
 
 /** Answers one link of a node that fetches or offers a copy. */
 public abstract class Lender implements LinkHandler {
@@ -20,6 +21,11 @@ public abstract class Lender implements LinkHandler {
 
     /** Hears that a node has a spare copy, and says whether it may drop it. */
     boolean onOffer(int id, NodeSpec from, long planVersion);
+
+    /** What this node's copy lacks, if the spare may be dropped provided that it lacks that too. */
+    default byte @Nullable [] lacks(int id, NodeSpec from, long planVersion) {
+      return null;
+    }
   }
 
   /** Sends one copy, a chunk for each credit. It begins with {@link Message#WINDOW_CHUNKS}. */
@@ -116,6 +122,13 @@ public abstract class Lender implements LinkHandler {
   private void onOffer(Link link, NodeSpec from, long planVersion, List<Integer> ids) {
     List<Integer> safe =
         ids.stream().filter(id -> holdings.onOffer(id, from, planVersion)).toList();
-    link.send(Message.SAFE.start().list(safe, (id, out) -> out.varint(id)));
+    WireWriter answer = Message.SAFE.start().list(safe, (id, out) -> out.varint(id));
+    for (int id : ids) {
+      byte[] lacking = holdings.lacks(id, from, planVersion);
+      if (lacking != null) {
+        answer.varint(id).bytes(lacking);
+      }
+    }
+    link.send(answer);
   }
 }

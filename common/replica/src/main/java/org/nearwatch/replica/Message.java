@@ -41,7 +41,10 @@ public enum Message {
   /** {@code the caller, its plan's version, groups}: it has these, and would like to drop them. */
   OFFER,
 
-  /** {@code groups}: those of the offer that are safe here. */
+  /**
+   * {@code groups}: those of the offer that are safe here. Since level 2, shards that are safe but
+   * for some records may follow, each with the positions of those.
+   */
   SAFE,
   /** {@code positions}: asks for single bodies. Another may follow the answer. */
   BORROW,

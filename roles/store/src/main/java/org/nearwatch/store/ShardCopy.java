@@ -25,6 +25,7 @@ import org.nearwatch.feed.Runs;
 import org.nearwatch.store.index.Contents;
 import org.nearwatch.store.index.Scar;
 import org.nearwatch.store.index.SegmentFile;
+import org.nearwatch.store.index.Stretches;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -308,6 +309,21 @@ final class ShardCopy {
 
   List<Scar> scars() {
     return open == null ? List.of() : open.upkeep().scars();
+  }
+
+  /** Finds out whether it is sure to have no record at these positions that could mend a scar. */
+  void checkLacksAll(Stretches positions, Consumer<Boolean> then, Consumer<IOException> failed) {
+    ShardCheckpoint own = shelf.durable();
+    if (own == null || positions.meets(own.position() + 1, position)) {
+      then.accept(false);
+      return;
+    }
+    List<SegmentFile> files = own.image().files();
+    shelf.hold(files);
+    shop.work.chore(
+        () -> own.wreck(shop.env.disk()).corrected().lacksAll(positions),
+        then.andThen(_ -> shelf.release(files)),
+        failed.andThen(_ -> shelf.release(files)));
   }
 
   void noteScars(List<Scar> found) {

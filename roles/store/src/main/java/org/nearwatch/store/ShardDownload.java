@@ -134,14 +134,9 @@ final class ShardDownload extends Download {
 
   /** Whatever it has of its own may be all that can mend a scar. */
   private void checkOwnLacksThemToo() {
-    ShardCheckpoint own = copy.shelf.durable();
-    if (own == null || lacking.meets(own.position() + 1, copy.position())) {
-      fail(Failure.ABSENT);
-      return;
-    }
     atDisk = true;
-    shop.work.chore(
-        () -> own.wreck(disk).corrected().lacksAll(lacking),
+    copy.checkLacksAll(
+        lacking,
         lacksAll -> {
           if (leavesDisk() && lacksAll) {
             advance();

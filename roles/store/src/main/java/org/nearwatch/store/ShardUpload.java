@@ -10,7 +10,6 @@ import org.nearwatch.replica.Lender;
 import org.nearwatch.replica.Message;
 import org.nearwatch.store.index.Scar;
 import org.nearwatch.store.index.SegmentFile;
-import org.nearwatch.store.index.Stretches;
 
 /**
  * Sends a checkpoint: its length and the positions of any scars, its bytes, and then its segments
@@ -39,7 +38,7 @@ final class ShardUpload implements Lender.Upload {
     copy.shelf.hold(files);
     WireWriter begin = Message.BEGIN.start().varint(head.size());
     if (!scars.isEmpty()) {
-      Stretches.union(scars.stream().map(Scar::positions).toList()).write(begin);
+      Scar.positionsOf(scars).write(begin);
     }
     link.send(begin);
     send();

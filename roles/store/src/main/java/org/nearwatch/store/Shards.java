@@ -3,11 +3,13 @@ package org.nearwatch.store;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -31,6 +33,8 @@ import org.nearwatch.core.io.Link;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Shard;
 import org.nearwatch.core.wire.FormatLevel;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.ClusterKey;
 import org.nearwatch.replica.Download;
 import org.nearwatch.replica.Fetcher;
@@ -38,7 +42,9 @@ import org.nearwatch.replica.Handover;
 import org.nearwatch.replica.Lender;
 import org.nearwatch.replica.Message;
 import org.nearwatch.store.index.Contents;
+import org.nearwatch.store.index.Scar;
 import org.nearwatch.store.index.SegmentFile;
+import org.nearwatch.store.index.Stretches;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -69,6 +75,9 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
 
   /** Those that nobody has offered, and whose feed was not whole. */
   private final SortedSet<Integer> sourceless = new TreeSet<>();
+
+  /** The spares that are being searched for records that a holder lacks. */
+  private final Set<Integer> beingCompared = new HashSet<>();
 
   private final Map<Integer, Long> mendAtMillis = new HashMap<>();
 
@@ -178,6 +187,22 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
       LOG.info("shard {} is safe on {}, and is deleted here", shard, holders(shard));
       copy(shard).close();
       copy(shard).shelf.clear();
+    }
+  }
+
+  @Override
+  public void onSafeElsewhereBut(byte[] lacking, int shard, long planVersion) {
+    if (beingCompared.add(shard)) {
+      copy(shard)
+          .checkLacksAll(
+              Stretches.read(new WireReader(lacking)),
+              lacksAll -> {
+                beingCompared.remove(shard);
+                if (lacksAll) {
+                  onSafeElsewhere(shard, planVersion);
+                }
+              },
+              _ -> beingCompared.remove(shard));
     }
   }
 
@@ -307,13 +332,28 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
   @Override
   public boolean onOffer(int shard, NodeSpec from, long planVersion) {
     fetcher.offer(shard, from.address());
-    ShardCopy copy = copies.get(shard);
-    return copy != null
+    return replaces(from, shard, planVersion) && copy(shard).couldServe();
+  }
+
+  @Override
+  public byte @Nullable [] lacks(int shard, NodeSpec from, long planVersion) {
+    if (!replaces(from, shard, planVersion)
+        || plan.level() == FormatLevel.FIRST
+        || copy(shard).scars().isEmpty()
+        || copy(shard).bestCheckpoint() == null) {
+      return null;
+    }
+    WireWriter positions = new WireWriter();
+    Scar.positionsOf(copy(shard).scars()).write(positions);
+    return positions.toBytes();
+  }
+
+  private boolean replaces(NodeSpec other, int shard, long planVersion) {
+    return copies.containsKey(shard)
         && plan.version() >= planVersion
         && holds(shard)
-        && !holders(shard).contains(from.name())
-        && copy.isLive()
-        && copy.couldServe();
+        && !holders(shard).contains(other.name())
+        && copy(shard).isLive();
   }
 
   private ShardCopy copy(int shard) {

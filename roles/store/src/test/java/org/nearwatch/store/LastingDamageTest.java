@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -186,6 +187,87 @@ class LastingDamageTest {
   }
 
   @Test
+  void aSpareThatLacksTheSameRecordsIsDeleted() {
+    damageTheOnlyCopy();
+    int readable = readablePosts();
+    addSecondNode();
+    rig.join("s2", "a");
+    rig.drain("s0");
+    rig.world.runFor(60_000);
+
+    assertThat(Shelf.checkpointed(rig.machine("s0").disk().list())).isEmpty();
+    assertThat(rig.drainObstacles("s0")).isEmpty();
+    assertThat(readablePosts()).isEqualTo(readable);
+  }
+
+  @Test
+  void aSpareThatCannotBeReadForAWhileIsKept() throws IOException {
+    SimDisk sound = damageTheOnlyCopy();
+    addSecondNode();
+    rig.machine("s0").kill();
+    rig.replace("s0", "s2");
+    rig.drain("s0");
+
+    sound.failReads("shard-0-");
+    rig.restartOn("s0", sound);
+    rig.world.runFor(60_000);
+    assertThat(Shelf.checkpointed(sound.list())).containsExactly(0);
+    sound.failReads(null);
+
+    rig.await("every post", () -> readablePosts() == rig.truth.live.size());
+  }
+
+  @Test
+  void postsWhoseRowsAreDamagedKeepNoOtherFromExpiringOrBeingReplaced() throws IOException {
+    SimDisk disk = new SimDisk();
+    List<byte[]> posts = new ArrayList<>();
+    try (ShardDraft draft = new ShardDraft(0, disk, new StoreSizes(1 << 20, 1 << 20, 0), 0)) {
+      while (posts.size() < 600) {
+        posts.add(PostFacts.expiring(rig.truth.lasting().record(), 1000));
+        draft.add(posts.size(), posts.getLast());
+      }
+      draft.save(posts.size(), 0);
+      int amongTheRows = posts.stream().mapToInt(post -> post.length + 10).sum();
+      for (int bit = 0; bit < 4; bit++) {
+        disk.flipBit(draft.contents().files().getLast().name(), amongTheRows, bit);
+      }
+    }
+    Contents contents =
+        Contents.open(0, ShardCheckpoint.load(0, disk, Shelf.checkpointName(0)).image(), disk);
+
+    List<Stored> expired = new ArrayList<>();
+    contents.visitExpired(1000, expired::add);
+    for (int i = 0; i < posts.size(); i++) {
+      contents.add(posts.size() + 1L + i, posts.get(i));
+    }
+    List<Stored> replaced = new ArrayList<>();
+    contents.visitSuperseded(replaced::add);
+
+    assertThat(expired)
+        .hasSizeBetween(300, 599)
+        .allMatch(each -> Arrays.equals(each.record(), posts.get((int) each.position() - 1)));
+    assertThat(replaced)
+        .map(Stored::position)
+        .hasSameElementsAs(expired.stream().map(Stored::position).toList());
+  }
+
+  @Test
+  @KnownBug(
+      value = "a segment that lacks a record cannot be written anew, so nothing leaves it",
+      failsWith = "[segments with removed posts]")
+  void theRemovedPostsBesideThemAreErased() {
+    damageTheOnlyCopy();
+    List<String> before = rig.segments("s0");
+    rig.churn(3);
+    rig.remove(readablePositions());
+    rig.world.runFor(2 * Rig.SMALL.keepRemovedMillis() + 10_000);
+
+    assertThat(rig.segments("s0"))
+        .as("segments with removed posts")
+        .doesNotContainAnyElementsOf(before);
+  }
+
+  @Test
   void recordsAreBorrowedBesideRowsThatNoNodeCanRead() {
     rig.world.runFor(5000);
     addSecondNode();
@@ -310,8 +392,12 @@ class LastingDamageTest {
     return sound;
   }
 
-  /** Looks all up. An answer must be right. */
   private int readablePosts() {
+    return readablePositions().size();
+  }
+
+  /** Looks all up. An answer must be right. */
+  private List<Long> readablePositions() {
     List<Truth.Draft> posts = List.copyOf(rig.truth.live.values());
     List<Rig.Heard<List<Stored>>> heard = new ArrayList<>();
     for (Truth.Draft post : posts) {
@@ -319,13 +405,13 @@ class LastingDamageTest {
       rig.client.lookUp(post.id().getBytes(UTF_8), rig.end, heard.getLast());
     }
     rig.world.runFor(2500);
-    int readable = 0;
+    List<Long> readable = new ArrayList<>();
     for (int i = 0; i < posts.size(); i++) {
       if (heard.get(i).position >= 0) {
         assertThat(heard.get(i).answer)
             .extracting(Stored::record)
             .containsExactly(posts.get(i).record());
-        readable++;
+        readable.add(heard.get(i).answer.getFirst().position());
       }
     }
     return readable;

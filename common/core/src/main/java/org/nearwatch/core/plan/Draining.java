@@ -64,9 +64,12 @@ public final class Draining {
     }
     List<Member> others =
         plan.withRole(role).stream().filter(other -> !other.name().equals(name)).toList();
+    // Its copies have gone on the word of their holders, whatever those cannot read.
+    boolean isEmptyStore =
+        role == Role.STORE && own != null && own.up() && own.status().shards().isEmpty();
     if (role == Role.LOG) {
       addLogObstacles(plan, roster, others, obstacles);
-    } else if (others.stream().noneMatch(other -> canStandIn(roster, other))) {
+    } else if (!isEmptyStore && others.stream().noneMatch(other -> canStandIn(roster, other))) {
       obstacles.add("another " + role.label() + " must be ready, and not draining");
     }
     return obstacles;

@@ -211,7 +211,8 @@ public final class Health {
           Harm.AT_RISK,
           listed(late)
               + " cannot erase removed posts within erase_seconds: start or release any store node"
-              + " that is down, and free or replace any disk that is full or failing");
+              + " that is down, free or replace any disk that is full or failing, and give up any"
+              + " record that no node can read");
     }
     setAsideFiles();
   }

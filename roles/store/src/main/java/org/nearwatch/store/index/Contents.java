@@ -104,7 +104,7 @@ public final class Contents {
     for (IndexSegment run : segments(runs)) {
       for (int doc = 0; doc < run.size(); doc++) {
         if (run.states.isLive(doc)) {
-          long position = run.positionByAnyMeans(doc);
+          long position = run.position(doc);
           count(run.kind(doc), position, 1);
           absent.remove(position);
         }

@@ -3,6 +3,8 @@ package org.nearwatch.store.index;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.DiskFile;
 import org.nearwatch.core.record.Records;
@@ -38,6 +40,9 @@ final class IndexSegment extends Run {
   static final int PLACE = 4;
   static final int POSITION = 12;
 
+  /** Damaged rows lie together, so one pass over the table of positions serves so many. */
+  private static final int DOCS_A_RESCUE = 4096;
+
   final SegmentFile file;
 
   /** The time of day at which it was begun. */
@@ -62,6 +67,9 @@ final class IndexSegment extends Run {
   private final IdFilter ids;
   private final BitSet subscribes;
   private final BitSet renewals;
+
+  /** The positions round damaged rows, as their table has them, by the first doc of each array. */
+  private final Map<Integer, long[]> rescued = new HashMap<>();
 
   /**
    * So many of the first entries in the table of expiries are known to be of removed or renewed
@@ -140,25 +148,20 @@ final class IndexSegment extends Run {
   @Override
   long position(int doc) throws IOException {
     Stored graft = grafts.of(doc);
-    return graft == null ? row(in, doc, POSITION).readLong() : graft.position();
-  }
-
-  /** If its row is damaged, this reads through the table of positions. So not on the loop. */
-  long positionByAnyMeans(int doc) throws IOException {
+    if (graft != null) {
+      return graft.position();
+    }
     try {
-      return position(doc);
+      return row(in, doc, POSITION).readLong();
     } catch (DamageException e) {
+      int first = doc - doc % DOCS_A_RESCUE;
       KeyTable table = tables[Key.POSITION.ordinal()];
-      for (int entry = 0; entry < table.size(); entry++) {
-        try {
-          if (table.value(in, entry) == doc) {
-            return table.key(in, entry);
-          }
-        } catch (DamageException _) {
-          // It may be in another block.
-        }
+      long position =
+          rescued.computeIfAbsent(first, _ -> table.keysOf(in, first, DOCS_A_RESCUE))[doc - first];
+      if (position == 0) {
+        throw e;
       }
-      throw e;
+      return position;
     }
   }
 

@@ -54,6 +54,22 @@ record KeyTable(long start, int size, long[] fences) {
     return in.at(start + (long) ENTRY_BYTES * entry + Long.BYTES).readInt();
   }
 
+  /** The keys of so many values from one on, or 0 for any in a bad block. It reads all entries. */
+  long[] keysOf(BlockInput in, int firstValue, int count) {
+    long[] keys = new long[count];
+    for (int entry = 0; entry < size; entry++) {
+      try {
+        int index = value(in, entry) - firstValue;
+        if (index >= 0 && index < count) {
+          keys[index] = key(in, entry);
+        }
+      } catch (IOException _) {
+        // The others may be in sound blocks.
+      }
+    }
+    return keys;
+  }
+
   /** The first entry whose key is no less than this, or the size. */
   int first(BlockInput in, long least) throws IOException {
     if (size == 0) {

@@ -2,6 +2,7 @@ package org.nearwatch.store.index;
 
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.List;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.DiskFile;
 
@@ -26,6 +27,10 @@ public record Scar(SegmentFile file, BitSet blocks, Stretches positions) {
       }
     }
     return new Scar(file, blocks, positions);
+  }
+
+  public static Stretches positionsOf(List<Scar> scars) {
+    return Stretches.union(scars.stream().map(Scar::positions).toList());
   }
 
   /**
