@@ -47,3 +47,17 @@ A conversion let subscriptions with the same words share a mark. Two that were r
 **Tests.** `StoreFoundingIT.withoutAStoreOldSearchesGetTodaysSpellingsToo` was the known bug, and runs the command on real processes. `RespellTest`, `EngineSeedsTest.theyAreWithRespellsAmongThePosts`, `FencesTest.norHasOneARespell` and `AmendmentsTest.oneThatWasRespelledEarlier…`.
 
 **Cost.** One more step in an upgrade, with the disk and the traffic of a backup. It was not timed on a large cluster. A subscription keeps any false matches of its old spellings, such as "Zoll" for `½ zoll`, and `all` and `none` are not respelled.
+
+## A store that 0.4.0 made
+
+**Fix, by a restore.** Every group is rebuilt after a restore, so the store's records can change there. `TodaysWords` gives a subscribe the spellings that it lacks, and a post from before the last leap today's words, unless it has a mark of this release. Only segments with such a record are written anew, with a salvage's code. A backup of level 1 is left alone, since 0.4.0 may restore the other machines.
+
+| option for a running cluster | obstacle |
+|---|---|
+| A respell, as with no store | The store has the subscribe in a segment that never changes, so the next rebuild would bring the old words back. It would take a second kind of doc, as a renewal is, in every scan, mend and backup |
+| A rebuild respells what it adopts | The plan does not say at which level a group was born, so two copies could differ across a `finalize`. Nor does it mend the posts |
+| Put the hidden posts again | Each would alert its subscribers anew |
+
+**Test.** `RespelledStoreIT`, on a store that the real 0.4.0 made. Its known bug shows what is still open: a cluster that is not restored.
+
+**Cost.** A restore of a store node splits every subscribe again, and the posts from before the last leap. That was not timed on a large store. Unlike a conversion, it can change old results.

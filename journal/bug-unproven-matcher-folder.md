@@ -29,7 +29,7 @@ An operator who knows that no log disk went back says so with the empty file `fi
 
 **Wrong guess.** Above, that finding a lacking post takes a replay of the whole group, and so a whole feed. A result is the nearest of a set, so a sound state takes none of the feed's posts again, from wherever they are offered.
 
-**How it showed.** On real processes: 0.1.0 took 50 posts that nobody wanted, all log disks went back, and it gave those positions to three matching posts while the matchers were down. After the upgrade the result lacked them, and the cluster was healthy.
+**How it showed.** On real processes: 0.1.0 took 50 posts that nobody wanted, all log disks went back, and it gave those positions to three matching posts while the matchers were down. After the upgrade the result lacked them. With the fix both folders were refused, and a sound cluster of 0.1.0 opened.
 
 **Fix.** Before a folder with no runs is used, each checkpoint that no checksum covers is given the retained feed up to its position (`StateCheck`). It is refused if it takes a post, lacks a subscription that the feed leaves live, or has one that the feed ends.
 

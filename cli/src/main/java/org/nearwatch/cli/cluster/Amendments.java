@@ -89,7 +89,11 @@ final class Amendments {
     return SubscribeFacts.withSpares(old, joined(fields), keywords);
   }
 
-  private static List<String> fields(byte[] data, int from, int to) {
+  static boolean hasMark(byte[] words) {
+    return fields(words, 0, words.length).stream().anyMatch(field -> field.startsWith("@"));
+  }
+
+  static List<String> fields(byte[] data, int from, int to) {
     List<String> fields = new ArrayList<>();
     for (int start = from, end; start < to; start = end + 1) {
       end = Terms.fieldEnd(data, start, to);
@@ -98,7 +102,7 @@ final class Amendments {
     return fields;
   }
 
-  private static byte[] joined(List<String> fields) {
+  static byte[] joined(List<String> fields) {
     return String.join("\n", fields).getBytes(ISO_8859_1);
   }
 }

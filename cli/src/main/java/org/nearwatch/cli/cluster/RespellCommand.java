@@ -80,7 +80,8 @@ public final class RespellCommand implements Callable<Integer> {
               env.loop().schedule(options.timeoutMillis(), () -> giveUp(known));
             });
     if (plan.hasStore()) {
-      throw new IOException("only a cluster with no store can be respelled");
+      throw new IOException(
+          "a cluster with a store is respelled by a restore; take a backup once it is finalized");
     } else if (plan.level() < Records.RESPELL_LEVEL) {
       throw new IOException("nothing was respelled; run `nearwatch finalize` first");
     }

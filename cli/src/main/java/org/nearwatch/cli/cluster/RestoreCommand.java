@@ -274,11 +274,7 @@ public final class RestoreCommand implements Callable<Integer> {
         stock =
             origin.plan().hasStore()
                 ? RestoreStock.ofShards(
-                    backup,
-                    manifest,
-                    plan.shards().size(),
-                    origin.wallMillis(),
-                    dir.resolve(WORKSHOP))
+                    backup, manifest, origin.plan(), origin.wallMillis(), dir.resolve(WORKSHOP))
                 : found();
       }
       return stock;

@@ -7,15 +7,19 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import org.nearwatch.core.plan.Plan;
 import org.nearwatch.runtime.FolderDisk;
 import org.nearwatch.store.ShardDraft;
 import org.nearwatch.store.ShardSalvage;
 
 /** The files that a restore copies: where each is, and their checksums. */
 record RestoreStock(Function<String, Path> paths, SortedMap<String, Long> checksums) {
-  /** The shards of a backup. Those that lack records are made sound in the workshop's folder. */
+  /**
+   * The shards of a backup. Those that lack records or spellings are made anew in the workshop's
+   * folder.
+   */
   static RestoreStock ofShards(
-      Path backup, BackupManifest manifest, int shards, long wallMillis, Path workshop)
+      Path backup, BackupManifest manifest, Plan old, long wallMillis, Path workshop)
       throws IOException {
     Path files = backup.resolve(BackupManifest.FILES);
     Path made = workshop.resolve(BackupManifest.FILES);
@@ -24,13 +28,14 @@ record RestoreStock(Function<String, Path> paths, SortedMap<String, Long> checks
       for (String file : disk.list()) {
         disk.delete(file);
       }
-      for (int number = 0; number < shards; number++) {
+      for (int number = 0; number < old.shards().size(); number++) {
         int shard = number;
         List<String> own =
             checksums.keySet().stream().filter(file -> ShardDraft.owns(shard, file)).toList();
         // What has gone bad since the backup was taken must not pass for what it always lacked.
         manifest.verify(files, own);
-        ShardSalvage salvage = new ShardSalvage(FolderDisk.reading(backup), shard);
+        ShardSalvage salvage =
+            new ShardSalvage(FolderDisk.reading(backup), shard, TodaysWords.of(old));
         if (salvage.isNeeded()) {
           ShardSalvage.Result result = salvage.write(disk, wallMillis);
           own.stream().filter(file -> !result.files().contains(file)).forEach(checksums::remove);

@@ -67,7 +67,7 @@ class StoreFoundingIT {
           before.stream().flatMap(each -> each.findValuesAsText("id").stream()).distinct().toList();
       assertThat(cluster.insist("GET", "/v1/posts/twice", "").path("text").asText())
           .isEqualTo("second unicycle");
-      assertNewSearchesFindOldPosts(cluster);
+      assertNewSearchesFindOldPosts(cluster, SPELLINGS);
       var ledger = new Ledger();
       ledger.write(cluster, ids.stream().map(new Phrases("gone")::withdrawal).toList());
       assertThat(matches(cluster, results, ledger.position())).allMatch(JsonNode::isEmpty);
@@ -126,8 +126,7 @@ class StoreFoundingIT {
   }
 
   /** Release 0.3.0 missed each of these texts. It is posted where its search is pinned. */
-  private static void assertOldSearchesFindWhatNewOnesDo(Cluster cluster, Path dir)
-      throws Exception {
+  static void assertOldSearchesFindWhatNewOnesDo(Cluster cluster, Path dir) throws Exception {
     List<String> missing = new ArrayList<>(SPELLINGS.keySet());
     for (JsonNode search : results(dir)) {
       String keyword = search.at("/keywords/0").asText();
@@ -152,8 +151,9 @@ class StoreFoundingIT {
   }
 
   /** The old searches for these keywords passed those posts over, and still must. */
-  private static void assertNewSearchesFindOldPosts(Cluster cluster) throws Exception {
-    for (var each : SPELLINGS.entrySet()) {
+  static void assertNewSearchesFindOldPosts(Cluster cluster, Map<String, String> texts)
+      throws Exception {
+    for (var each : texts.entrySet()) {
       String search =
           "{\"lat\":52,\"lon\":12,\"k\":20,\"existing\":true,\"keywords\":[\"%s\"]}"
               .formatted(each.getKey());
@@ -223,7 +223,7 @@ class StoreFoundingIT {
         });
   }
 
-  private static Path unpack(String fixture) throws Exception {
+  static Path unpack(String fixture) throws Exception {
     Path dir = Programs.freshFolder("founding-" + fixture);
     run("tar", "-xzf", "src/test/fixtures/" + fixture + ".tar.gz", "-C", dir);
     Files.writeString(
@@ -232,7 +232,7 @@ class StoreFoundingIT {
     return dir;
   }
 
-  private static List<String> restore(Path dir, String... options) {
+  static List<String> restore(Path dir, String... options) {
     String backup = dir.resolve(StoredClusterIT.BACKUP).toString();
     String file = "--cluster=" + dir.resolve(StoredClusterIT.DESCRIPTION);
     return Stream.concat(
@@ -241,7 +241,7 @@ class StoreFoundingIT {
         .toList();
   }
 
-  private static Cluster start(Path dir) throws Exception {
+  static Cluster start(Path dir) throws Exception {
     return Cluster.described(dir, dir.resolve(StoredClusterIT.DESCRIPTION), Cluster.PORT);
   }
 }

@@ -1,0 +1,53 @@
+package org.nearwatch.faults;
+
+import static org.nearwatch.faults.Programs.nearwatch;
+import static org.nearwatch.faults.Programs.run;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.nearwatch.testkit.KnownBug;
+
+/**
+ * The fixture is what release 0.4.0 backed up after it had given a store to the backup on words of
+ * {@link StoreFoundingIT}.
+ */
+class RespelledStoreIT {
+  @Test
+  void aRestoreAfterTheFinalizeGivesItsSearchesAndPostsTodaysWords() throws Exception {
+    Path dir = StoreFoundingIT.unpack("backup-words-0.4.0");
+    Path next = dir.resolve("next");
+    run(nearwatch(StoreFoundingIT.restore(dir)));
+    try (var cluster = StoreFoundingIT.start(dir)) {
+      cluster.awaitHealthy();
+      cluster.insist("POST", "/v1/cluster/finalize", "");
+      Path file = dir.resolve(StoredClusterIT.DESCRIPTION);
+      String backup = next.resolve(StoredClusterIT.BACKUP).toString();
+      run(nearwatch(List.of("backup", backup, "--cluster=" + file)));
+      run("cp", file, next);
+    }
+
+    run(nearwatch(StoreFoundingIT.restore(next)));
+
+    try (var cluster = StoreFoundingIT.start(next)) {
+      StoreFoundingIT.assertNewSearchesFindOldPosts(cluster, Map.of("50m2", "Angebot: 50 m²"));
+      StoreFoundingIT.assertOldSearchesFindWhatNewOnesDo(cluster, dir);
+    }
+  }
+
+  @Test
+  @KnownBug(
+      value = "a running store cannot change a subscribe's words",
+      failsWith = "the keywords of old searches that differ from new ones")
+  void theFinalizeAloneDoesSo() throws Exception {
+    Path dir = StoreFoundingIT.unpack("backup-words-0.4.0");
+    run(nearwatch(StoreFoundingIT.restore(dir)));
+    try (var cluster = StoreFoundingIT.start(dir)) {
+      cluster.awaitHealthy();
+      cluster.insist("POST", "/v1/cluster/finalize", "");
+
+      StoreFoundingIT.assertOldSearchesFindWhatNewOnesDo(cluster, dir);
+    }
+  }
+}
