@@ -398,6 +398,7 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-planner-name-reused](bug-planner-name-reused.md): No planner acted if another node had the old planner's name.
 - [bug-restore-drops-settings](bug-restore-drops-settings.md): A restore on loopback dropped every setting.
 - [bug-up-starts-beside-restored-data](bug-up-starts-beside-restored-data.md): After a restore, `up` started an empty cluster.
+- [bug-backup-blames-the-shards](bug-backup-blames-the-shards.md): A backup that spanned a forced recovery blamed the shards.
 - [bug-backup-blames-the-log](bug-backup-blames-the-log.md): A backup that could not write blamed the log, and its time-out might never come.
 - [bug-bodyless-backup-gets-no-store](bug-bodyless-backup-gets-no-store.md): A backup that lacks a post cannot be given a store (open).
 

@@ -109,8 +109,11 @@ final class BackupRun {
     triedThisRound.clear();
     fetchMore();
     goOn(
-        "no node gave a copy of the %s %s; see `nearwatch status`"
-            .formatted(parts.name(), lacking));
+        feed.isStalled()
+            ? "the feed that it followed has stopped. See `nearwatch status`, and after a forced"
+                + " recovery or a restore, run it again"
+            : "no node gave a copy of the %s %s; see `nearwatch status`"
+                .formatted(parts.name(), lacking));
   }
 
   private void finish(FeedBackup.Extent extent, BackupParts parts) {

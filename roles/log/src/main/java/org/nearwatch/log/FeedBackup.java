@@ -129,6 +129,11 @@ public final class FeedBackup {
     return extent;
   }
 
+  /** Whether every log node has failed since the last round, so that the extent may be old. */
+  public boolean isStalled() {
+    return failures >= logs.size();
+  }
+
   /**
    * Tries one round. Followers are asked first, since the leader's network is the busiest. Even an
    * idle log takes entries, so a source that has no new one is out of the log, and is left.
@@ -144,8 +149,7 @@ public final class FeedBackup {
         new FeedFetch(
             env,
             new FetchLink(env, logs.get(source)),
-            new FeedFetch.Wish(
-                keptIndex + 1, keptIndex + 1, failures >= logs.size(), /* asWitness= */ false),
+            new FeedFetch.Wish(keptIndex + 1, keptIndex + 1, isStalled(), /* asWitness= */ false),
             this::withoutOldTicks,
             OWN_DISK,
             copied -> {

@@ -49,6 +49,22 @@ class BackupTest {
   }
 
   @Test
+  void itKnowsWhenItsFeedHasStopped() {
+    tryRound(backup);
+    assertThat(backup.isStalled()).isFalse();
+
+    log.addresses().forEach(node -> world.node(node).kill());
+    log.addresses().forEach(_ -> tryRound(backup));
+    assertThat(backup.isStalled()).isTrue();
+
+    log.specs().forEach(log::start);
+    log.awaitReady();
+    write(1);
+    catchUp();
+    assertThat(backup.isStalled()).isFalse();
+  }
+
+  @Test
   void aNewTickThatNoLogNodeHasStopsNoLaterBackup() {
     String newest;
     do {
