@@ -16,3 +16,13 @@ A tester of the operator's tools showed the same with no fault: listings that we
 But the memory has to follow the hosts, since a steady clock drifts too. A tester let one clock fall behind slowly. It dragged the memory along, the right clock was ignored, and lifetimes of 40 s ended after 11. An early end is worse than a late one.
 
 **Left.** A lifetime still counts from the second fastest clock (`soDoesOneThatIsPostedMeanwhile`, expected to fail).
+
+## No default is right for two fast clocks
+
+Take three hosts, and let two show an hour more than the third. Either those two are fast, or the third is slow. Every clock, message and disk is the same in both cases, since nothing in the cluster shows the true time.
+The second case is one wrong clock, which must change nothing, so the post is stored with an end by the two. In the first case that very end is an hour late. To refuse or to wait would stop all posts for one slow clock.
+
+Only where the doubt shows could a gateway refuse: with one of two hosts, or with two of five or more. That was weighed, and not built. Two hosts of fifty that drift by 2 s would stop every post, to spare a month's lifetime those 2 s.
+A lifetime that is counted by the log's steady clock needs no time of day, but [leaves out every outage](bug-older-load-wins-by-fast-clock.md), so it is late too, and without any wrong clock.
+
+**A lead that was no bug.** During a change of `post_lifetime_seconds`, an equal put at a gateway that has not been restarted gives the old lifetime, even if that is the shorter. So does any other put there, and its answer names the time.

@@ -24,3 +24,6 @@ That covers both directions, decimal commas and any number of places. A column i
 **That was mended next.** No file's style proves anything, since any file may hold only edited rows, and a whole export may have had only one `2.10`. The proof is in the live posts. At a column's first doubtful cell, the load reads those of up to 256 of its different numbers, and needs more than five to be respelled.
 A column that is named as a measure needs no such proof. That list has no end, but a name that it lacks now costs an alert, and not an edit. (`UnchangedListingsTest.anEditIsOneThoughTheFileHasNoOtherRow`, and the cases `room` and `yta`.)
 It costs those reads, and one alert for each respelled row of a column with few different numbers.
+
+**New rows then crowded out the proof,** as a tester showed with 300 of them at the top. Shuffling the sample mended that case alone. It still had one row for each number, the first, and counted new rows. To count only live ones did not help, as a real run showed: the load has put those by then.
+Now 50,000 cells are kept, and read until 256 numbers have shown a post that this load has not changed (`UnchangedListingsTest.newRowsDoNotHideThatOldOnesAreRespelled`). A file of mostly new rows can cost that many reads, once for each doubtful column. A larger file is still sampled, so one that is almost all new can alert for its few old rows.

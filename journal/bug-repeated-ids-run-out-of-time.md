@@ -14,4 +14,6 @@ These were worked through against the code, and none was built.
 | Send the first lines of all ids, and then the second | The batch's positions would not rise |
 | Go on past 5 s | Clients give a gateway up after 10 s, and the batch could take minutes |
 
+**Looked at again,** for a cause other than speed. There is none: each run is stored, in order, and waits only for its tick. The 503 is the batch's time limit.
+
 **Test.** `EditorTest.aBatchThatNamesEachIdTwiceIsStoredWhole` is expected to fail.

@@ -4,12 +4,18 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.math.BigDecimal;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -42,7 +48,7 @@ final class DecimalColumns {
           "(?iu)(?:.*[ _.-])?(?:area|weight|length|width|height|depth|distance|sqm|m2|kg|cm"
               + "|\\p{L}*(?:fläche|gewicht))(?:[ _.-].*)?");
 
-  /** Of one column. A tenth of all numbers end in a zero. */
+  /** Different numbers of one column's live rows. A tenth of all numbers end in a zero. */
   private static final int SAMPLES = 256;
 
   /** So that the samples come from all over the file, whose first rows may all be new. */
@@ -50,7 +56,10 @@ final class DecimalColumns {
       Comparator.<String>comparingInt(each -> HashCommon.murmurHash3(each.hashCode()))
           .thenComparing(each -> each);
 
-  private static final int ALL_SAMPLES = 100_000;
+  /** Nobody knows yet which rows are live, so up to this many cells are all kept. */
+  private static final int ALL_CELLS = 50_000;
+
+  private static final int MOST_CELLS = 3 * ALL_CELLS;
 
   /** Objects may each have members of their own, but memory is bounded. */
   private static final int MOST_COLUMNS = 10_000;
@@ -86,10 +95,14 @@ final class DecimalColumns {
 
   private final Map<String, Style> styles = new HashMap<>();
 
-  /** For each column, some of its different numbers, each with the id of a row that has it. */
-  private final Map<String, TreeMap<String, String>> samples = new HashMap<>();
+  /** For each column, some of its different numbers, each with the ids of rows that have it. */
+  private final Map<String, TreeMap<String, List<String>>> samples = new HashMap<>();
 
   private final Map<String, Boolean> respelled = new HashMap<>();
+
+  /** The posts that this load has changed, which no longer show how they were spelled. */
+  private final Set<String> changed = new HashSet<>();
+
   private final LivePosts live;
   private int sampled;
 
@@ -104,14 +117,24 @@ final class DecimalColumns {
         (name, number) -> {
           if (styles.size() < MOST_COLUMNS || styles.containsKey(name)) {
             styles.merge(name, Style.of(number), Style::and);
-            var some = samples.computeIfAbsent(name, _ -> new TreeMap<>(SHUFFLED));
-            sampled += some.putIfAbsent(number.group(), id) == null ? 1 : 0;
-            if (some.size() > SAMPLES || sampled > ALL_SAMPLES) {
-              some.pollLastEntry();
-              sampled--;
-            }
+            sample(samples.computeIfAbsent(name, _ -> new TreeMap<>(SHUFFLED)), number.group(), id);
           }
         });
+  }
+
+  private void sample(NavigableMap<String, List<String>> column, String number, String id) {
+    List<String> ids = column.computeIfAbsent(number, _ -> new ArrayList<>(1));
+    ids.add(id);
+    if (++sampled <= ALL_CELLS) {
+      return;
+    } else if (ids.size() > 2) {
+      // The first stays, and the others drift towards the file's end.
+      Collections.swap(ids, 1 + Math.floorMod(id.hashCode(), ids.size() - 1), ids.size() - 1);
+      ids.removeLast();
+      sampled--;
+    } else if (column.size() > SAMPLES || sampled > MOST_CELLS) {
+      sampled -= column.pollLastEntry().getValue().size();
+    }
   }
 
   private static void forEachNumber(ObjectNode row, BiConsumer<String, Matcher> visitor) {
@@ -135,6 +158,13 @@ final class DecimalColumns {
       if (number.matches()) {
         visitor.accept(name, number);
       }
+    }
+  }
+
+  /** Takes note of a row that is put as it is written today. */
+  void change(String id) {
+    if (!samples.isEmpty() && changed.size() < MOST_CELLS) {
+      changed.add(id);
     }
   }
 
@@ -168,19 +198,46 @@ final class DecimalColumns {
 
   /** It is asked before the first row is put that depends on it. */
   private boolean hasManyRespelled(String name) {
-    List<CompletableFuture<Boolean>> answers = new ArrayList<>();
+    Queue<Rows> open = new ArrayDeque<>();
+    samples
+        .getOrDefault(name, new TreeMap<>())
+        .forEach(
+            (number, ids) ->
+                open.add(
+                    new Rows(number, ids.stream().filter(id -> !changed.contains(id)).iterator())));
+    open.removeIf(rows -> !rows.ids().hasNext());
+    int respellings = 0;
+    for (int judged = 0; judged < SAMPLES && !open.isEmpty() && respellings <= LoadPlan.FEW; ) {
+      for (var answer : readSome(open, SAMPLES - judged)) {
+        Rows rows = answer.getKey();
+        var post = answer.getValue().join();
+        if (post.isPresent()) {
+          judged++;
+          respellings += respells(post.get().fields(), name, rows.number()) ? 1 : 0;
+        } else if (rows.ids().hasNext()) {
+          open.add(rows);
+        }
+      }
+    }
+    return respellings > LoadPlan.FEW;
+  }
+
+  /** Those with one number that are yet to be read. */
+  private record Rows(String number, Iterator<String> ids) {}
+
+  private List<Map.Entry<Rows, CompletableFuture<Optional<Destination.Live>>>> readSome(
+      Queue<Rows> open, int most) {
+    List<Map.Entry<Rows, CompletableFuture<Optional<Destination.Live>>>> answers =
+        new ArrayList<>();
     try {
-      for (var sample : samples.getOrDefault(name, new TreeMap<>()).entrySet()) {
-        answers.add(
-            live.lookUp(sample.getValue())
-                .thenApply(
-                    post ->
-                        post.isPresent() && respells(post.get().fields(), name, sample.getKey())));
+      while (answers.size() < most && !open.isEmpty()) {
+        Rows rows = open.remove();
+        answers.add(Map.entry(rows, live.lookUp(rows.ids().next())));
       }
     } catch (InterruptedException e) {
       throw new CompletionException(e);
     }
-    return answers.stream().filter(CompletableFuture::join).count() > LoadPlan.FEW;
+    return answers;
   }
 
   private static boolean respells(ObjectNode post, String column, String now) {

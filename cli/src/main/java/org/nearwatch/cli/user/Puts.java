@@ -51,6 +51,9 @@ final class Puts implements AutoCloseable {
               try {
                 Destination.Live same =
                     found.join().filter(post -> isSame(row, post.fields())).orElse(null);
+                if (same == null) {
+                  decimals.change(id);
+                }
                 return destination.send(WriteKind.PUT, same == null ? row : same.fields());
               } catch (InterruptedException e) {
                 throw new CompletionException(e);

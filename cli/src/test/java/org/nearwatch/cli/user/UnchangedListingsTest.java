@@ -3,6 +3,7 @@ package org.nearwatch.cli.user;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -97,6 +98,28 @@ class UnchangedListingsTest {
     assertThat(alerts(column("python", "3.10"), column("python", "3.1")))
         .as("the alerts for an edit")
         .hasSize(1);
+  }
+
+  /** The new rows have the old ones' numbers, or far more of their own. */
+  @ParameterizedTest
+  @CsvSource({"200, 200", "100000, 5000"})
+  void newRowsDoNotHideThatOldOnesAreRespelled(int numbers, int added) throws Exception {
+    String heading = "id,lat,lon,text,rating\n";
+    String monday = heading + rated(0, 200, numbers, false);
+    String tuesday =
+        heading + rated(200, 200 + added, numbers, true) + rated(0, 200, numbers, true);
+    assertThat(alerts(monday, tuesday)).hasSize(added);
+  }
+
+  private static String rated(int from, int to, int numbers, boolean dropsZeroes) {
+    var rows = new StringBuilder();
+    for (int n = from; n < to; n++) {
+      var rating = BigDecimal.valueOf(100 + n % numbers, 2);
+      rows.append(
+          "n%d,1,2,Flat,%s\n"
+              .formatted(n, (dropsZeroes ? rating.stripTrailingZeros() : rating).toPlainString()));
+    }
+    return rows.toString();
   }
 
   private static String column(String heading, String cells) {
