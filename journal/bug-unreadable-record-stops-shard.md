@@ -24,7 +24,7 @@ A spare is now deleted only on the word of a holder that has read all its files.
 
 **Cost.** A new request, `FETCH_SCARRED`, which is sent only from level 2. The removed posts in a scarred segment are not erased, which `problems` reports.
 
-**Still open.** Such a post cannot be withdrawn or expire (`LastingDamageTest.theyLeaveWhenTheirIdsAreUsedAgain`). A remove is routed by its post's place and words, and matchers keep only the words that they show.
+**Left open then.** Such a post [could not be withdrawn or expire](bug-unreadable-post-cannot-leave.md). A remove is routed by its post's place and words, and matchers keep only the words that they show.
 It would take a remove that goes to every group and through every subscription.
 
 A tester of this fix found two more on real processes: [a scar spread a node's own damage](bug-scar-spreads-damage.md), and [a stale holder never took a scarred copy](bug-stale-holder-refuses-scar.md).

@@ -3,6 +3,8 @@ package org.nearwatch.engine;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntIterator;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -17,6 +19,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Removal;
+import org.nearwatch.core.record.StandIn;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
@@ -140,10 +144,36 @@ public final class Engine {
       applyChanges(batch, picks, firstChange, change);
       if (batch.hasRemoves()) {
         push(batch, picks, firstPost, post, Records.REMOVE);
+        removeBlindly(batch, picks, firstPost, post);
       }
       push(batch, picks, firstPost, post, Records.POST);
       judge.reaches.dateReturns(store.subscriptions, batch, picks, firstPost, post);
     }
+  }
+
+  /** The remove of a {@link StandIn} has no words to find its subscriptions by. */
+  private void removeBlindly(RecordBatch batch, Picks picks, int fromPost, int toPost) {
+    LongSet posts = null;
+    for (int i = fromPost; i < toPost; i++) {
+      int pick = picks.post(i);
+      if (batch.kind(pick) == Records.REMOVE
+          && StandIn.isBlindRemove(batch.array(pick), batch.offset(pick))) {
+        posts = posts == null ? new LongOpenHashSet() : posts;
+        posts.add(Removal.post(batch.array(pick), batch.offset(pick)));
+      }
+    }
+    if (posts != null) {
+      removeEverywhere(posts);
+    }
+  }
+
+  private void removeEverywhere(LongSet posts) {
+    store.subscriptions.forEach(
+        record -> {
+          if (Subscriptions.has(page(record), Arena.at(record), Subscriptions.SPARED)) {
+            judge.reaches.removeAll(page(record), Arena.at(record), posts);
+          }
+        });
   }
 
   /**

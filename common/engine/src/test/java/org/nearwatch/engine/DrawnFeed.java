@@ -26,6 +26,7 @@ import org.nearwatch.core.record.Reach;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
+import org.nearwatch.core.record.StandIn;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Value;
@@ -60,6 +61,9 @@ final class DrawnFeed {
 
   final RecordBatch batch = new RecordBatch();
   final Map<Integer, Long> boxes = new HashMap<>();
+
+  /** The share of removes that are made of a {@link StandIn}. */
+  int blindPercent;
 
   private final Random random;
   private final boolean hasStore;
@@ -189,7 +193,8 @@ final class DrawnFeed {
     while (hasStore && live.size() > kept) {
       Post post = live.remove(random.nextInt(live.size()));
       removed.add(post.position);
-      batch.add(++position, Removal.of(post.position, post.record, Removal.Reason.EXPIRED));
+      byte[] known = blindPercent > 0 && chance(blindPercent) ? StandIn.of(EMPTY) : post.record;
+      batch.add(++position, Removal.of(post.position, known, Removal.Reason.EXPIRED));
     }
   }
 
@@ -228,7 +233,8 @@ final class DrawnFeed {
       }
       for (int term = batch.firstTerm(i); term < batch.firstTerm(i + 1); term++) {
         long box = boxes.getOrDefault(batch.term(term), Box.EMPTY);
-        if (Box.contains(box, batch.latE7(i), batch.lonE7(i))) {
+        if (Box.contains(box, batch.latE7(i), batch.lonE7(i))
+            || StandIn.isBlindRemove(batch.array(i), batch.offset(i))) {
           picks.addTerm(i, term);
         }
       }

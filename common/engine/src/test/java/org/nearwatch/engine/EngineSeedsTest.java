@@ -12,6 +12,7 @@ import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.record.Terms;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
@@ -36,6 +37,14 @@ class EngineSeedsTest {
   @MethodSource("seeds")
   void theyAreWithRespellsAmongThePosts(long seed) {
     new Trial(new Random(Terms.mix(-seed)), /* respells= */ true).run();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+  void theyAreWithBlindRemoves(long seed) {
+    var trial = new Trial(new Random(Terms.mix(seed)), /* respells= */ false);
+    trial.feed.blindPercent = 20;
+    trial.run();
   }
 
   private static final class Trial {

@@ -11,8 +11,9 @@ import org.nearwatch.core.wire.WireWriter;
  * answer ends before the first whose posts would bring it over so many bytes.
  *
  * @param needsFirst whether the first id is answered whatever it has
+ * @param takesStandIns for posts that no node can read, as an edit does; it needs their level
  */
-public record Lookup(List<byte[]> ids, int mostBytes, boolean needsFirst) {
+public record Lookup(List<byte[]> ids, int mostBytes, boolean needsFirst, boolean takesStandIns) {
   /** They take a store's loop a few milliseconds. */
   public static final int MAX_IDS = 4096;
 
@@ -27,13 +28,19 @@ public record Lookup(List<byte[]> ids, int mostBytes, boolean needsFirst) {
     }
   }
 
+  public Lookup(List<byte[]> ids, int mostBytes, boolean needsFirst) {
+    this(ids, mostBytes, needsFirst, /* takesStandIns= */ false);
+  }
+
   WireWriter toAsk() {
     WireWriter out = new WireWriter().u8(StoreProtocol.Call.LOOK_UP.ordinal());
-    return out.list(ids, (id, _) -> out.bytes(id)).varint(mostBytes).bool(needsFirst);
+    out.list(ids, (id, _) -> out.bytes(id)).varint(mostBytes).bool(needsFirst);
+    return takesStandIns ? out.bool(true) : out;
   }
 
   public static Lookup read(WireReader in) {
-    return new Lookup(in.list(WireReader::bytes), in.varint(), in.bool());
+    return new Lookup(
+        in.list(WireReader::bytes), in.varint(), in.bool(), in.hasMore() && in.bool());
   }
 
   public <E extends Exception> List<List<Stored>> answer(Source<E> source) throws E {

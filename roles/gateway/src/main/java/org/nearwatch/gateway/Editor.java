@@ -26,6 +26,7 @@ import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.Renewal;
+import org.nearwatch.core.record.StandIn;
 import org.nearwatch.feed.Edit;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Outcome.Status;
@@ -307,7 +308,7 @@ final class Editor {
     private void lookUp(IntList indexes, int mostBytes, boolean hasFirst) {
       List<byte[]> ids = indexes.intStream().mapToObj(index -> draft(index).id()).toList();
       store.lookUp(
-          new Lookup(ids, mostBytes, hasFirst),
+          new Lookup(ids, mostBytes, hasFirst, plan.get().level() >= StandIn.LEVEL),
           leastPosition(indexes),
           new StoreClient.Reply<>() {
             @Override

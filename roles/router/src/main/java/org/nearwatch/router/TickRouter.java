@@ -14,6 +14,7 @@ import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.record.Phrases;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.StandIn;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.record.WholeTick;
 
@@ -21,7 +22,8 @@ import org.nearwatch.core.record.WholeTick;
  * Takes one tick through the boxes, and sorts what passes by group. It reuses its scratch space.
  *
  * <p>A tick is bounded in bytes, but what passes is its terms times the groups. Where that is too
- * much to hold or to send, every group gets the {@link WholeTick} instead.
+ * much to hold or to send, every group gets the {@link WholeTick} instead. So it does if the tick
+ * removes a {@link StandIn}.
  */
 final class TickRouter {
   private static final int CHANGE = -1;
@@ -132,7 +134,10 @@ final class TickRouter {
 
   private void take(long position, byte[] data, int at, int length) {
     posts += Records.kind(data, at) == Records.POST ? 1 : 0;
-    overflowed = overflowed || !batch.tryAdd(position, data, at, length, MOST_ITEMS);
+    overflowed =
+        overflowed
+            || StandIn.isBlindRemove(data, at)
+            || !batch.tryAdd(position, data, at, length, MOST_ITEMS);
     if (overflowed) {
       return;
     }

@@ -10,6 +10,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.TimeSheet;
@@ -19,6 +20,7 @@ import org.nearwatch.core.plan.Losses;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.Renewal;
+import org.nearwatch.core.record.StandIn;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.feed.FeedCheck;
 import org.nearwatch.feed.FeedReader;
@@ -138,10 +140,15 @@ final class FeedFollowers {
           changes.change(
               Sharding.ofSubscribe(position, count),
               contents -> contents.add(position, Arrays.copyOfRange(data, at, at + length)));
-      case Records.REMOVE ->
-          changes.change(
-              Sharding.ofPost(Records.id(data, at, length), Removal.post(data, at), count),
-              contents -> contents.removePost(Removal.post(data, at), position));
+      case Records.REMOVE -> {
+        long post = Removal.post(data, at);
+        ShardCopy.Reading remove = contents -> contents.removePost(post, position);
+        if (StandIn.isBlindRemove(data, at)) {
+          IntStream.range(0, count).forEach(shard -> changes.change(shard, remove));
+        } else {
+          changes.change(Sharding.ofPost(Records.id(data, at, length), post, count), remove);
+        }
+      }
       case Records.UNSUBSCRIBE ->
           changes.change(
               Sharding.ofSubscribe(Records.target(data, at), count),

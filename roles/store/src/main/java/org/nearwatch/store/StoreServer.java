@@ -344,7 +344,9 @@ final class StoreServer implements LinkHandler {
 
   private static Answer lookUp(Lookup lookup) {
     return (contents, out) ->
-        lookup.answer(contents::lookUp).forEach(live -> out.list(live, Stored::write));
+        lookup
+            .answer(lookup.takesStandIns() ? contents::lookUpToEdit : contents::lookUp)
+            .forEach(live -> out.list(live, Stored::write));
   }
 
   private static Answer swept(long wallMillis) {

@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
 import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.record.StandIn;
 import org.nearwatch.store.index.Contents;
 import org.nearwatch.store.index.DamageException;
 import org.nearwatch.store.index.Rewrite;
@@ -71,6 +72,13 @@ final class Upkeep {
     ageAtMillis = saveAtMillis + shop.keepRemovedMillis();
     shelf.hold(contents.files());
     contents.reportDamageTo(this::onDamage);
+    contents.standInFor(this::isScarred);
+  }
+
+  private boolean isScarred(long position) {
+    return !scars.isEmpty()
+        && shop.env.level().current() >= StandIn.LEVEL
+        && scars.stream().anyMatch(scar -> scar.positions().meets(position, position));
   }
 
   void close() {

@@ -98,9 +98,6 @@ class LastingDamageTest {
   }
 
   @Test
-  @KnownBug(
-      value = "a remove repeats its post's words, so none can be written for an unreadable post",
-      failsWith = "[posts that were replaced]")
   void theyLeaveWhenTheirIdsAreUsedAgain() {
     damageTheOnlyCopy();
     rig.log.append(
@@ -339,6 +336,33 @@ class LastingDamageTest {
 
   @Test
   void aPostWhoseRenewalIsLeftOutStillExpires() throws IOException {
+    SimDisk disk = shardWithUnreadableRenewals();
+
+    assertThat(new ShardSalvage(disk.copy(), 0).write(disk, 0).leftOut().size()).isPositive();
+
+    List<Stored> expired = new ArrayList<>();
+    Contents.open(0, ShardCheckpoint.load(0, disk, Shelf.checkpointName(0)).image(), disk)
+        .visitExpired(2000, expired::add);
+    assertThat(expired).hasSize(40);
+  }
+
+  @Test
+  @KnownBug(
+      value = "only a renewal's record says which post it is of",
+      failsWith = "[posts that are due]")
+  void soDoesOneWhoseRenewalNoNodeCanRead() throws IOException {
+    SimDisk disk = shardWithUnreadableRenewals();
+    Contents contents =
+        Contents.open(0, ShardCheckpoint.load(0, disk, Shelf.checkpointName(0)).image(), disk);
+    contents.standInFor(position -> position > 40);
+
+    List<Stored> expired = new ArrayList<>();
+    contents.visitExpired(2000, expired::add);
+
+    assertThat(expired).as("posts that are due").hasSize(40);
+  }
+
+  private SimDisk shardWithUnreadableRenewals() throws IOException {
     SimDisk disk = new SimDisk();
     try (ShardDraft draft = new ShardDraft(0, disk, new StoreSizes(1 << 20, 1 << 20, 0), 0)) {
       for (long post = 1; post <= 40; post++) {
@@ -353,13 +377,7 @@ class LastingDamageTest {
         disk.flipBit(draft.contents().files().getLast().name(), 0, bit);
       }
     }
-
-    assertThat(new ShardSalvage(disk.copy(), 0).write(disk, 0).leftOut().size()).isPositive();
-
-    List<Stored> expired = new ArrayList<>();
-    Contents.open(0, ShardCheckpoint.load(0, disk, Shelf.checkpointName(0)).image(), disk)
-        .visitExpired(2000, expired::add);
-    assertThat(expired).hasSize(40);
+    return disk;
   }
 
   private void addSecondNode() {

@@ -24,6 +24,7 @@ import org.nearwatch.core.record.Fill;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
+import org.nearwatch.core.record.StandIn;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.delivery.SharedPost;
 import org.nearwatch.testkit.SimNode;
@@ -170,7 +171,8 @@ final class Feed {
     POSTS_COME_AND_GO.require(
         post != null
             && post.isLiveAt(position)
-            && Arrays.equals(record, Removal.of(post.position, post.record, reason)),
+            && (Arrays.equals(record, Removal.of(post.position, post.record, reason))
+                || StandIn.isBlindRemove(record, 0)),
         () -> "the remove at " + position + " is of no live post");
     POSTS_COME_AND_GO.require(
         reason != Removal.Reason.EXPIRED

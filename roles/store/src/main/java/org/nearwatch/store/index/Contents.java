@@ -18,6 +18,7 @@ import org.nearwatch.core.plan.Losses;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Renewal;
+import org.nearwatch.core.record.StandIn;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Terms;
@@ -56,6 +57,7 @@ public final class Contents {
   private long digest;
   private Losses losses = Losses.NONE;
   private Consumer<IOException> onDamage = _ -> {};
+  private LongPredicate isScarred = _ -> false;
 
   private Contents(int shard, Image image) {
     this.shard = shard;
@@ -188,6 +190,11 @@ public final class Contents {
     onDamage = listener;
   }
 
+  /** Sets which posts no node can read. Whoever would remove one is given a {@link StandIn}. */
+  public void standInFor(LongPredicate positions) {
+    isScarred = positions;
+  }
+
   /** Like {@link #add}, but older posts with its id stay live. */
   public void addBeside(long position, byte[] record) {
     tail.add(position, record);
@@ -300,6 +307,22 @@ public final class Contents {
     return found;
   }
 
+  /** The same, or stand-ins for all if no node can read one of them, or its renewal. */
+  public List<Stored> lookUpToEdit(byte[] id) throws IOException {
+    try {
+      return lookUp(id);
+    } catch (IOException e) {
+      LongList live = positionsOf(id);
+      for (long post : live) {
+        Renewals.Found renewal = renewals.of(post);
+        if (isScarred.test(post) || (renewal != null && isScarred.test(renewal.position()))) {
+          return live.longStream().mapToObj(each -> new Stored(each, StandIn.of(id))).toList();
+        }
+      }
+      throw e;
+    }
+  }
+
   /**
    * Gives the live posts whose expiry is no later than a time of day, for as long as the visitor
    * says true, and says whether it always did. A damaged one holds up no others.
@@ -334,9 +357,12 @@ public final class Contents {
 
   /** The post that leaves when a doc expires, unless it was renewed since or cannot be read. */
   private @Nullable Stored expiringWith(Run run, int doc) throws IOException {
-    byte[] record = renewals.expiryHolds(run, doc) ? recordIfSound(run, doc) : null;
-    if (record == null) {
+    if (!renewals.expiryHolds(run, doc)) {
       return null;
+    }
+    byte[] record = recordIfSound(run, doc);
+    if (record == null) {
+      return run.kind(doc) == Records.POST ? standInAt(run.position(doc)) : null;
     }
     return run.kind(doc) == Records.POST
         ? new Stored(run.position(doc), record)
@@ -351,7 +377,11 @@ public final class Contents {
         return new Stored(position, record);
       }
     }
-    return null;
+    return standInAt(position);
+  }
+
+  private @Nullable Stored standInAt(long position) {
+    return isScarred.test(position) ? new Stored(position, StandIn.of(new byte[0])) : null;
   }
 
   /** The same for the live posts whose id a later post has taken, even one that has since left. */

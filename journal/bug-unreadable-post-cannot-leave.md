@@ -1,0 +1,31 @@
+# A post that no store node could read could not be withdrawn, and did not expire
+
+**Found by** the author of [scars](bug-unreadable-record-stops-shard.md), who left it open.
+
+**How it showed.** Edits and withdrawals of its id got 503 for good. Matchers that had its body went on showing it past its expiry, and results that needed it from the store waited for ever.
+
+**Cause.** A remove repeats its post's place and words, by which it is routed, and those were in the bad block.
+
+**Fix.** The tables of ids and expiries still name such a post's position. For a position in a scar, the store gives edits and sweeps a `StandIn`: a post whose only word nobody can type. Gateways and the log make its remove as of any other.
+A router sends a tick with such a remove whole to every matcher, as it does one that is too large. An engine looks through all its subscriptions, and every shard drops the position. The scar goes with its last live record.
+
+| option | verdict |
+|---|---|
+| Ask the matchers for the words | They keep only those that they show, and a post in no result has none |
+| Work the words out of the postings | Those have hashes, and a router needs the bytes |
+| A stand-in for any damaged record | A copy with a passing fault would cost every matcher a scan, and make an equal `PUT` alert again. Such a copy refuses, and another answers |
+| **A stand-in for a scar only** | Chosen. A read still gets 503, since only an edit's lookup asks for stand-ins |
+
+**Tests.** `LastingDamageTest.theyLeaveWhenTheirIdsAreUsedAgain` was the known bug. `UnreadablePostsTest` and `EngineSeedsTest.theyAreWithBlindRemoves`.
+
+**Cost.** Format level 2. Each tick with such removes costs every copy one pass over its subscriptions, which was not timed. A sweep does not know the id, so `/v1/feed` shows an empty one.
+
+**Still open.** A post whose renewal is unreadable can be edited and withdrawn, but does not expire, since only the renewal names it.
+
+A group still cannot be rebuilt without one of its subscribes. These were weighed, and none was built:
+
+| option | obstacle |
+|---|---|
+| Pass over it | A copy that is rebuilt after the record has come back would differ, and the two share one summary |
+| End it by a blind unsubscribe | A scar may only mean that the node with the sound copy is down, so a confirmed subscription would be lost for a passing fault |
+| A record that suspends it in all copies | Sound. It needs a state that is neither live nor ended, in snapshots, reads, streams and `/v1/changes`, and a way back |
