@@ -326,9 +326,17 @@ final class ShardCopy {
         failed.andThen(_ -> shelf.release(files)));
   }
 
-  void noteScars(List<Scar> found) {
+  /** Whether it has scars, and could serve but for those. */
+  boolean isOnlyScarred() {
+    return open != null
+        && !scars().isEmpty()
+        && open.upkeep().scarsAreUpToDate()
+        && bestCheckpoint() != null;
+  }
+
+  void noteScars(List<Scar> found, long asOfMillis) {
     if (open != null) {
-      open.upkeep().noteScars(found);
+      open.upkeep().noteScars(found, asOfMillis);
     }
   }
 

@@ -55,6 +55,7 @@ final class ShardMend {
   private final List<Address> lenders;
   private final FeedLoan.Source feed;
   private final Consumer<Result> done;
+  private final long beganMillis;
 
   private final List<Image.Part> parts = new ArrayList<>();
   private final List<SegmentFile> damaged = new ArrayList<>();
@@ -89,6 +90,7 @@ final class ShardMend {
     this.feed = feed;
     this.done = done;
     loop = shop.env.loop();
+    beganMillis = loop.nowMillis();
     wreck = from.wreck(shop.env.disk());
     Collections.shuffle(this.lenders, loop.random());
   }
@@ -218,7 +220,7 @@ final class ShardMend {
 
   private void finish() {
     if (damaged.isEmpty()) {
-      copy.noteScars(scars);
+      copy.noteScars(scars, beganMillis);
       end();
       return;
     }
@@ -248,7 +250,7 @@ final class ShardMend {
 
   private void giveUp() {
     gaveUp = true;
-    copy.noteScars(List.of());
+    copy.noteScars(List.of(), beganMillis);
     end();
   }
 

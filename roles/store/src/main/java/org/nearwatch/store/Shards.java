@@ -339,8 +339,7 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
   public byte @Nullable [] lacks(int shard, NodeSpec from, long planVersion) {
     if (!replaces(from, shard, planVersion)
         || plan.level() == FormatLevel.FIRST
-        || copy(shard).scars().isEmpty()
-        || copy(shard).bestCheckpoint() == null) {
+        || !copy(shard).isOnlyScarred()) {
       return null;
     }
     WireWriter positions = new WireWriter();

@@ -45,6 +45,8 @@ final class Upkeep {
   private boolean mergeMayBeDue = true;
   private boolean damaged;
   private List<Scar> scars = List.of();
+  private long scarsAsOfMillis = Long.MIN_VALUE;
+  private long unexplainedAtMillis = Long.MIN_VALUE;
   private boolean closed;
 
   private final ArrayDeque<SegmentFile> unscrubbed = new ArrayDeque<>();
@@ -102,7 +104,13 @@ final class Upkeep {
     return scars;
   }
 
-  void noteScars(List<Scar> found) {
+  /** Whether no read has failed for another cause since the mend that found them began. */
+  boolean scarsAreUpToDate() {
+    return unexplainedAtMillis < scarsAsOfMillis;
+  }
+
+  void noteScars(List<Scar> found, long asOfMillis) {
+    scarsAsOfMillis = asOfMillis;
     scars =
         damaged
             ? found.stream().filter(scar -> contents.files().contains(scar.file())).toList()
@@ -121,6 +129,9 @@ final class Upkeep {
       shop.damages++;
     }
     damaged = true;
+    if (scars.stream().noneMatch(scar -> scar.explains(cause))) {
+      unexplainedAtMillis = loop.nowMillis();
+    }
     passClears = false;
     scrubAtMillis = Math.min(scrubAtMillis, loop.nowMillis() + RETRY_MILLIS);
   }

@@ -197,6 +197,29 @@ class LastingDamageTest {
     assertThat(readablePosts()).isEqualTo(readable);
   }
 
+  /** The holders have met more damage, but their last mends have not. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 700, 1400})
+  void aSpareIsNotDeletedOnTheWordOfAnOldMend(int phaseMillis) {
+    damageTheOnlyCopy();
+    int readable = readablePosts();
+    addSecondNode();
+    rig.machine("s0").setPaused(true);
+    rig.replace("s0", "s2");
+    rig.drain("s0");
+    rig.world.runFor(20_000 + phaseMillis);
+
+    List.of("s1", "s2").forEach(holder -> rig.damage(holder, 0, 0.25));
+    for (Truth.Draft post : rig.truth.live.values()) {
+      rig.client.lookUp(post.id().getBytes(UTF_8), rig.end, new Rig.Heard<>());
+    }
+    rig.world.runFor(100);
+    rig.machine("s0").setPaused(false);
+    rig.world.runFor(60_000);
+
+    assertThat(readablePosts()).isEqualTo(readable);
+  }
+
   @Test
   void aSpareThatCannotBeReadForAWhileIsKept() throws IOException {
     SimDisk sound = damageTheOnlyCopy();

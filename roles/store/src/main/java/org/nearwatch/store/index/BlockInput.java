@@ -90,7 +90,7 @@ final class BlockInput {
     } catch (IOException | MalformedException e) {
       number = -1;
       end = 0;
-      throw new DamageException(segment.name(), e);
+      throw new DamageException(segment.name(), needed, 1, e);
     }
   }
 

@@ -29,6 +29,13 @@ public record Scar(SegmentFile file, BitSet blocks, Stretches positions) {
     return new Scar(file, blocks, positions);
   }
 
+  /** Whether a read that failed was bound to, for this scar. */
+  public boolean explains(IOException cause) {
+    return cause instanceof DamageException damage
+        && damage.file.equals(file.name())
+        && !blocks.get(damage.firstBlock, damage.firstBlock + damage.blocks).isEmpty();
+  }
+
   public static Stretches positionsOf(List<Scar> scars) {
     return Stretches.union(scars.stream().map(Scar::positions).toList());
   }

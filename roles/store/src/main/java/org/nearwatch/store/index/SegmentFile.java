@@ -43,7 +43,7 @@ public record SegmentFile(String name, long salt, long length) {
       check(first, count, stored);
       return stored;
     } catch (IOException | MalformedException e) {
-      throw new DamageException(name, e);
+      throw new DamageException(name, first, count, e);
     }
   }
 
