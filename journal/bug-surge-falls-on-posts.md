@@ -38,3 +38,70 @@ No result was wrong. Every gate failed, for lateness and refusals. The first run
 - **That all who wait are rivals.** A hundred held subscribes left the posts a hundredth of the free budget.
 
 **Left.** The longest waits are still over 2 s. Posts in one batch with subscribes wait with them.
+
+## Runs that stay busy after the surge
+
+**None of six runs hung, but the slow end is still there.** On `7ffb467a`, two runs of three drained for about two
+minutes, and ended by themselves after 205 and 195 s. A limit of 130 s would have cut both off. On `e066ae99`, no run
+drained for more than about 10 s. No result was wrong. The cause is still not known.
+
+**Method.** Before is `e066ae99`, which has neither this fix nor the limit on fills. Now is `7ffb467a`, 187 commits
+later. They took turns, the earlier first, three times with no warm-up, each with its own bench and a fresh cluster. The
+virtual machine had 32 cores of an AMD EPYC and 128 GiB, and ran nothing else, but its host was shared.
+
+```sh
+bin/nearwatch --version    # builds; once for each commit
+timeout -k 10 330 bin/nearwatch bench --seed 51277 --shape market --scale 0.01 --stock-rate 85000 \
+  --settle 12 --measure 18 --surge-at 16
+```
+
+Waits are in ms. The times of draining are those of the progress lines, which come every 5 s.
+
+| | before, 1 | before, 2 | before, 3 | now, 1 | now, 2 | now, 3 |
+|---|---|---|---|---|---|---|
+| exit code | 1 | 1 | 1 | 1 | 1 | 1 |
+| whole run, s | 87 | 75 | 71 | 123 | **205** | **195** |
+| lines that said "draining", at s | 55 | 45 | none | 85 to 90 | **55 to 170** | **50 to 155** |
+| wrong results | none | none | none | none | none | none |
+| the gate failed on | accepts | accepts | accepts | fresh, accepts | fresh, accepts | fresh, accepts |
+| freshness outside the surge, p50 | 2,231 | 756 | 316 | 123 | 471 | 121 |
+| its p99 | 6,716 | 3,260 | 1,978 | 724 | 2,273 | 825 |
+| its max | 9,402 | 5,558 | 5,837 | 2,568 | 5,136 | 2,108 |
+| subscribe to first result, p50 | 2,944 | 851 | 528 | 8,721 | 11,630 | 9,389 |
+| its p99 | 8,535 | 2,971 | 3,116 | 18,048 | 22,095 | 22,253 |
+| its max | 13,277 | 3,541 | 4,882 | 18,401 | 25,533 | 23,871 |
+| reads that got 503 | 4 | 1 | 3 | 0 | 0 | 0 |
+| writes that got 429 | 0 | 0 | 0 | 531 | 732 | 626 |
+| loading, s | 20.1 | 14.2 | 15.6 | 49.0 | 20.9 | 16.1 |
+| posts live when traffic began, of a million | 798,073 | 956,573 | 916,323 | 111,167 | 782,073 | 904,823 |
+| CPU seconds of the whole run | 1,818 | 1,472 | 1,394 | 2,515 | 4,031 | 3,923 |
+| seconds that the cores waited for the host | 34 | 1 | 1 | 21 | 13 | 3 |
+
+The earlier bench has no check named `fresh`. Its runs would have failed that too.
+
+**The two slow runs.**
+
+- Neither broke `completes`. So every write was acknowledged, and every stream got past the last one within the bench's
+  patience.
+- They were working, not idle: each used about 20 cores on average over the whole run, as the short runs did.
+- They had not caught up when they ended. At their last progress lines nothing was being written, 301 and 443 results
+  came a second, and the slowest streams were 269,519 and 325,638 positions behind the newest seen. When draining
+  began, they had been 1,654 and 1,181 behind. Posts go on expiring after the traffic stops, so the log still grows.
+- As traffic ended, both clusters were not healthy: 650 and 1,062 results on `matcher-1` waited for the store to name
+  their next nearest posts. The two earlier runs that printed a line in draining said the same of 13,880 and 3,476
+  results, yet ended soon. A line in draining only repeats the last sample of health from the traffic.
+- The bench waits up to 60 s each for acknowledgements, for health and for the streams. If health does not return, it
+  goes on and reports nothing. The length of these drains suggests that it did so, but that was not recorded.
+
+**What this does not show.**
+
+- **That the cluster becomes healthy again.** The bench stopped it while streams were still behind.
+- **That today's code ever drains this load quickly.** Its one short drain came after a slow load, which left a ninth
+  of the stock. Why that load took 49 s is not known. The first run before and the second run now also warned that
+  loading was late.
+- **Which commit or role is the cause.** No commit between the two was run, and nothing was profiled. The runs that were
+  cut off earlier were not repeated on their own build.
+- **Exact waits.** In all six runs the load generator warned that it was at its limit. Its own lateness at p99 was 238,
+  58 and 85 ms before, and 33, 44 and 23 ms now.
+
+**Newer worst cases.** Others' results were up to 5.1 s late, against the 2.7 s above, and a newcomer waited 25.5 s.

@@ -19,7 +19,8 @@ and it can lose a match of a result that has waited.
 yet sent, and at each a gateway and a matcher of 0.4.0 were running. Two came when no other release was. Five were sent later on the
 same connection. None came after the last such node had stopped, and the second kind of miss did not show.
 
-**The test now** excuses that one kind, and only up to the position at which the last old gateway and matcher had been replaced. The
+**The test now** excuses that one kind, and only at positions at which an old gateway and matcher ran. A second reader found that a
+first form excused too long: also between the upgrade and the way back, and while the last machine came up again. The
 second kind is not excused, so it may still fail a run. Every other run of the checker is as strict as before.
 
 **No fix is possible here**, since the code that sends the early `progress` is the old release's own.

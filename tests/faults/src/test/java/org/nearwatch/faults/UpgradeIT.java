@@ -8,12 +8,15 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.nearwatch.faults.history.RunHistory.Ack;
 
 /** A loaded cluster goes to the {@link NextRelease}. On the way, a node of each role goes back. */
 class UpgradeIT {
@@ -41,6 +44,11 @@ class UpgradeIT {
   private Path first = OLD;
 
   private int firstLevel = 2;
+
+  /** Those that run 0.4.0, each with its machine's matcher, and since where any has. */
+  private final Set<NodeProcess> oldGateways = new HashSet<>();
+
+  private long oldSince;
 
   @Test
   void itServesThroughoutAndAnyNodeCanGoBackUntilTheEnd() throws Exception {
@@ -83,6 +91,7 @@ class UpgradeIT {
       load = clients;
       load.recorder.trade(20);
       load.awaitService();
+      oldGateways.addAll(cluster.withRole("gateway"));
       upgradeAllButOneLogNode();
       restart(machine(3), next);
       assertThat(cluster.answer("POST", CLAIM, "").body()).contains("unfinalized");
@@ -91,10 +100,6 @@ class UpgradeIT {
       for (Path release : List.of(first, next)) {
         for (int number = 1; number <= 3; number++) {
           restart(machine(number), release);
-          if (number == 2) {
-            // Only a log node is left, and those have no part in a stream's progress.
-            load.history.oldReleaseThrough = load.changesProgress.getAsLong();
-          }
         }
       }
 
@@ -145,9 +150,18 @@ class UpgradeIT {
       cluster.awaitDown(node);
     }
     load.awaitService();
+    if (oldGateways.removeAll(nodes) && oldGateways.isEmpty()) {
+      long from = oldSince;
+      long through = load.history.acks.stream().mapToLong(Ack::position).max().orElseThrow();
+      load.history.hadOldRelease = load.history.hadOldRelease.or(at -> at >= from && at <= through);
+    }
   }
 
   private void startAll(List<NodeProcess> nodes, Path release) throws Exception {
+    if (release.equals(first) && firstLevel == 1) {
+      oldSince = oldGateways.isEmpty() ? load.changesProgress.getAsLong() : oldSince;
+      cluster.withRole("gateway").stream().filter(nodes::contains).forEach(oldGateways::add);
+    }
     for (NodeProcess node : nodes) {
       node.start(word -> word.replace(first.toString(), release.toString()));
     }

@@ -128,7 +128,7 @@ final class ChangePromises {
 
   /** Release 0.4.0 lets a progress pass a subscription that waits for its first matches. */
   private boolean mayBePassedByOldRelease(String id, long position) {
-    return position <= truth.history.oldReleaseThrough
+    return truth.history.hadOldRelease.test(position)
         && truth.subscribe(id).existing()
         && truth.since(id) > stream.after()
         && !added.containsKey(id);
