@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.testkit.KnownBug;
 
 /** Thousands of readers that take little or nothing, and what the other users see meanwhile. */
 class StalledReadersTest {
@@ -88,6 +89,19 @@ class StalledReadersTest {
   /** Credit comes back late from a gateway that is busy taking a crowd in, as over a slow link. */
   @Test
   void aStreamAmidAStalledCrowdDoesNotWaitForItWhileCreditIsSlow() {
+    openAmidAStalledCrowd(2000);
+    assertThat(rig.matchersFigure("watches")).as("of the crowd's 100,000").isLessThan(5000);
+  }
+
+  @Test
+  @KnownBug(
+      value = "a new stream waits for one result to each stalled reader that came before it",
+      failsWith = "simulated ms for its first results")
+  void norDoesItForALargerOne() {
+    openAmidAStalledCrowd(10_000);
+  }
+
+  private void openAmidAStalledCrowd(int readers) {
     List<SubscriptionKey> keys = rig.subscribeMany(50, 1, 20);
     List<SubscriptionKey> wider = rig.subscribeMany(60, 1, 1);
     for (int n = 0; n < 20; n++) {
@@ -95,11 +109,10 @@ class StalledReadersTest {
     }
     rig.world.runFor(300);
     rig.delayRequests(200);
-    join(1000, keys, 0, 1);
+    join(readers / 2, keys, 0, 1);
     CheckedSink amid = rig.watch(wider);
-    join(1000, keys, 0, 1);
+    join(readers / 2, keys, 0, 1);
     rig.world.await("its first results", PROMISED_MILLIS, () -> amid.results == wider.size());
-    assertThat(rig.matchersFigure("watches")).as("of the crowd's 100,000").isLessThan(5000);
   }
 
   @Test

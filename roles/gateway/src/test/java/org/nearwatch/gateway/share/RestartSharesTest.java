@@ -2,10 +2,12 @@ package org.nearwatch.gateway.share;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.gateway.share.Pipeline.Poster;
+import org.nearwatch.testkit.KnownBug;
 
 /** Nobody is refused for a lag that comes from a restart or a delay, and a flood still is. */
 class RestartSharesTest {
@@ -15,7 +17,7 @@ class RestartSharesTest {
   private Poster modestly(Poster poster) {
     pipeline.loop.every(80, () -> poster.send(16, _ -> {}));
     pipeline.loop.every(5000, () -> poster.send(400, _ -> {}));
-    return poster.withoutKey();
+    return poster;
   }
 
   /** The writers need 6% of a warm matcher, and up to 84% of the cold one. */
@@ -28,8 +30,29 @@ class RestartSharesTest {
     "0.15, 300, 8000"
   })
   void aRestartRefusesNoWriterThatTheNodesCanKeepUpWith(double speed, int log, int way) {
-    Poster subscribes = modestly(pipeline.subscriber(0.2));
+    Poster subscribes = modestly(pipeline.subscriber(0.2)).withoutKey();
     Poster posts = pipeline.poster(300, 0.05).withoutKey().steadily(50);
+
+    restart(speed, log, way);
+
+    assertThat(subscribes.refused + posts.refused).isZero();
+  }
+
+  /** They need 59% of the cold matcher. */
+  @Test
+  @KnownBug(
+      value = "in a restart, a token's writes are refused if they would delay another token's",
+      failsWith = "[writes refused]")
+  void norDoesItIfTheyHaveTokensOfTheirOwn() {
+    Poster subscribes = modestly(pipeline.subscriber(0.2));
+    Poster posts = pipeline.poster(300, 0.05).steadily(50);
+
+    restart(0.1, 100, 4000);
+
+    assertThat(subscribes.refused + posts.refused).as("writes refused").isZero();
+  }
+
+  private void restart(double speed, int log, int way) {
     pipeline.run(20);
 
     pipeline.uptimeSeconds = 10;
@@ -40,14 +63,12 @@ class RestartSharesTest {
     pipeline.speed = 1;
     pipeline.wayMillis = 0;
     pipeline.run(30);
-
-    assertThat(subscribes.refused + posts.refused).isZero();
   }
 
   @ParameterizedTest
   @ValueSource(ints = {3500, 4500, 6000})
   void aLongWayToIdleMatchersRefusesNobody(int wayMillis) {
-    Poster posts = modestly(pipeline.poster(60, 0.05));
+    Poster posts = modestly(pipeline.poster(60, 0.05)).withoutKey();
     pipeline.run(10);
 
     for (; pipeline.wayMillis < wayMillis; pipeline.wayMillis += 250) {
