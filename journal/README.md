@@ -465,6 +465,7 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-oversized-group](bug-oversized-group.md): A group of half the heap ended its matchers.
 - [bug-paused-planner-kills-matchers](bug-paused-planner-kills-matchers.md): Subscribes with the planner paused ended both holders.
 - [bug-replay-fills-router](bug-replay-fills-router.md): A replay of a long feed of subscribes ran a router out of heap.
+- [bug-outgrown-group-not-rebuilt](bug-outgrown-group-not-rebuilt.md): A group whose replay did not fit stayed down, though the store had it.
 - [bug-replay-outgrows-heap](bug-replay-outgrows-heap.md): A copy stayed unloaded, since its group had once been larger than the heap.
 - [bug-resident-memory](bug-resident-memory.md): Resident memory rises to the heap's limit.
 - [bug-router-room](bug-router-room.md): The routers' room was lost with them, and blamed on the matchers.

@@ -12,6 +12,6 @@
 
 **Test.** `FullHeapTest.aCopyThatWasOnceTooLargeToReplayIsFetched`.
 
-**Left.** With no live peer, only the replay can give the group (`aCopyThatWasOnceTooLargeToReplayComesBackWithNoPeer`, a known bug). Nor is a merged group fetched while one parent waits as a half and the other for heap.
+**Left.** With no live peer [and no store](bug-outgrown-group-not-rebuilt.md), only the replay can give the group (`aCopyThatWasOnceTooLargeToReplayComesBackWithNoPeer`, a known bug). Nor is a merged group fetched while one parent waits as a half and the other for heap.
 
 **Cost.** A group that still does not fit is fetched every 30 s while the matcher has any room.

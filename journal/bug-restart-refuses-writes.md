@@ -29,3 +29,6 @@ A valve never opens to less than its trickle, and is given its reserve.
 **Cost.** Not timed: only requests that already wait are affected. Under 10,000 late writes that no bill shows can again make results 10 s late, where it was 3. A keyless flood that is just over capacity when a restart causes a lag can keep that lag up for the five minutes.
 
 **Left.** Writers are still refused if the cold nodes cannot keep up with them, or are over 10 s behind. Several tokens are refused sooner than one: in the model, once together they need about 60% of a cold matcher.
+
+The first two are right, since every further write would make results later. The last is a bug, which `RestartSharesTest.norDoesItIfTheyHaveTokensOfTheirOwn` shows: 232 writes are refused, and none without keys.
+The rule that refuses them is the one that keeps a flood in a restart from delaying another token. It was left as it is.

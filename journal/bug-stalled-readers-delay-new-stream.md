@@ -49,3 +49,16 @@ No stream was closed, since the crowd no longer fills the matcher's places.
 
 After a gateway's loss, reconnected streams waited up to 4.6 s, kept ones 2.4 s, and a call on a new connection 3.6 s behind [10,000 handshakes](gateway-second-long-writes.md). The survivor's loops, or its threads for handshakes, have
 some seconds of work, and a newcomer in the middle cannot be told from the crowd. That is a limit of capacity, which the guarantees state. It was not run again, since it takes several machines. The test above shows the wait in the middle of a crowd, though of one that stalls. No test shows the queue of handshakes, whose length is a matter of the processor's speed.
+
+## Still open
+
+Three more runs on three cores of a busy machine each had one stream of about 50 over 2 s: 3.1, 2.9 and 3.2 s. The test's crowd was too small to show that. Trials queue in order, and credit lets only so many through in a round trip.
+So the wait grows with the crowd times the delay. In simulated seconds, for a stream of 500 watches:
+
+| delay of requests | alone | amid 2,000 | amid 10,000 |
+|---|--:|--:|--:|
+| 0.2 s | 0.4 | 1.0 | 4.3 |
+| 0.33 s | 0.5 | 1.7 | 10.0 |
+
+No order helps a stream in the middle, since nothing tells it from the crowd until its trial. More credit would, but it is late because the gateway's loop is full. That was not tried.
+`StalledReadersTest.norDoesItForALargerOne` is the known bug.

@@ -451,6 +451,18 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     return unloader.isOverdue(copy);
   }
 
+  public void onOverflow(int group) {
+    unloader.onOverflow(group);
+  }
+
+  boolean rests(int group) {
+    return unloader.rests(group);
+  }
+
+  boolean isOutgrown(int group) {
+    return unloader.isOutgrown(group);
+  }
+
   /** Whether a copy has been replaying for long. */
   boolean lingers(Copy copy) {
     return copy.isRunning()

@@ -7,6 +7,7 @@ import java.util.SortedMap;
 import java.util.stream.Collectors;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
@@ -153,9 +154,21 @@ public final class Reconciler implements GroupFetcher.Listener, Handover.Listene
         positions.merge(copy.group, copy.group < 1 ? Long.MAX_VALUE : copy.position, Math::max);
       }
     }
+    List<Integer> outgrown = outgrown();
+    positions.keySet().removeAll(outgrown);
+    status.figure(Signal.COPIES_OUTGROWN, outgrown.size());
     status.comingGroups(
         positions.keySet().stream().mapToInt(id -> id).toArray(),
         positions.values().stream().mapToLong(position -> position).toArray());
+  }
+
+  /**
+   * The store has only the subscriptions that are left, so a rebuild can fit where these do not.
+   */
+  private List<Integer> outgrown() {
+    return plan.hasStore()
+        ? plan.groups().keySet().stream().filter(matching::isOutgrown).toList()
+        : List.of();
   }
 
   /** How many copies are out of service and no longer its own, and may have what no holder has. */
@@ -255,7 +268,8 @@ public final class Reconciler implements GroupFetcher.Listener, Handover.Listene
       Copy own = copies.get(group.id());
       // A rebuild would only come to the same hole.
       if ((plan.hasStore() ? group.parents().isEmpty() : ancestors.isEmpty())
-          && (own == null || own.setback != Copy.Setback.HOLE)) {
+          && (own == null || own.setback != Copy.Setback.HOLE)
+          && !matching.rests(group.id())) {
         rebuilt.add(group.id());
       }
     }

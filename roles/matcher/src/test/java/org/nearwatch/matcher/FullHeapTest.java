@@ -61,7 +61,7 @@ class FullHeapTest {
 
   @Test
   @KnownBug(
-      value = "a copy that only its own replay can give needs the heap that its group once took",
+      value = "without a store, a group's last copy needs the heap that the group once took",
       failsWith = "waited in vain for m1 to hold [1, 2]")
   void aCopyThatWasOnceTooLargeToReplayComesBackWithNoPeer() {
     BackEnd cluster = missAHoard();

@@ -9,6 +9,7 @@ import java.util.function.Predicate;
 import org.nearwatch.core.cluster.Domain;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Roster;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.GroupStates;
 import org.nearwatch.core.plan.Member;
@@ -26,6 +27,9 @@ final class Orphans {
   private static final int FILLS_A_SECOND = 2500;
 
   private final Set<String> ready = new HashSet<>();
+
+  /** The matchers that have a replay which does not fit in their heaps. */
+  private final Set<String> outgrown = new HashSet<>();
 
   /** Those with a holder that is starting or only just silent, and those with one that is dead. */
   private final Set<Integer> awaited = new HashSet<>();
@@ -45,6 +49,7 @@ final class Orphans {
     bereft.clear();
     inOutage.clear();
     ready.clear();
+    outgrown.clear();
     if (!plan.hasStore()) {
       return;
     }
@@ -54,6 +59,9 @@ final class Orphans {
             (name, sighting) -> {
               if (sighting.up() && sighting.status().ready()) {
                 ready.add(name);
+              }
+              if (sighting.up() && sighting.status().get(Signal.COPIES_OUTGROWN) > 0) {
+                outgrown.add(name);
               }
             });
     GroupStates states = new GroupStates(plan, roster, Map.of());
@@ -81,12 +89,14 @@ final class Orphans {
 
   /**
    * A holder makes a group without parents by itself, while the log has the feed since its birth.
+   * But that may not fit in its heap, and the other holders wait for it.
    */
   private boolean mayCome(Group group, GroupStates states, long oldestPosition) {
     return states.isComing(group)
         || (group.parents().isEmpty()
             && group.bornAt() >= oldestPosition
-            && group.matchers().stream().anyMatch(ready::contains));
+            && group.matchers().stream().anyMatch(ready::contains)
+            && group.matchers().stream().noneMatch(outgrown::contains));
   }
 
   /**

@@ -43,6 +43,7 @@ import org.nearwatch.testkit.SimWorld;
 /** The nodes, in numbers and with settings that are drawn from the seed. */
 final class Cluster {
   private static final int STREAM_THREADS = 2;
+  private static final HeapShares AMPLE_HEAP = HeapShares.of(2L << 30);
 
   static final int DISK_RESERVE_BYTES = 16 << 10;
 
@@ -56,6 +57,7 @@ final class Cluster {
 
   private final DeliveryLimits limits;
   private StoreSizes storeSizes;
+  private long heapRoomBytes;
   private final Dice edits;
   private final UnaryOperator<Settings> fixed;
   private final Map<NodeSpec, Node> nodes = new HashMap<>();
@@ -112,6 +114,7 @@ final class Cluster {
     }
     edits = dice.split();
     scarce = dice.oneIn(4) ? dice.any(List.of(Room.values())) : null;
+    heapRoomBytes = scarce == Room.HEAP ? Hoard.HEAP_ROOM_BYTES : AMPLE_HEAP.roomBytes();
     log = new SimLog(world, spec);
     all(Role.MATCHER).forEach(node -> machine(node).disk().setCapacityBytes(diskBytes(node)));
     all().stream().filter(node -> node.role() != Role.LOG).forEach(this::start);
@@ -213,11 +216,13 @@ final class Cluster {
         : SimDisk.AMPLE_BYTES;
   }
 
+  /** Holds for the matchers that start from now on. */
+  void setHeapRoom(long bytes) {
+    heapRoomBytes = bytes;
+  }
+
   private HeapShares heap() {
-    HeapShares ample = HeapShares.of(2L << 30);
-    return scarce == Room.HEAP
-        ? new HeapShares(Hoard.HEAP_ROOM_BYTES, ample.unwrittenBytes(), ample.requests())
-        : ample;
+    return new HeapShares(heapRoomBytes, AMPLE_HEAP.unwrittenBytes(), AMPLE_HEAP.requests());
   }
 
   /** The latest run of a gateway, which may have ended. */

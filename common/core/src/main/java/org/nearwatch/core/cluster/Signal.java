@@ -38,6 +38,8 @@ public enum Signal {
   COPIES_AWAITED,
   /** How many it keeps only for other matchers to fetch. */
   COPIES_LENDING,
+  /** With a store, how many groups it cannot replay, since they were too large for its heap. */
+  COPIES_OUTGROWN,
   ROUTE_LAG_MILLIS,
   /** 1 while a gateway holds back posts that come no faster than they used to. */
   POSTS_CROWDED_OUT,

@@ -271,8 +271,10 @@ public final class Rebuilder {
           parts.values().stream().filter(part -> tick.endPosition() >= part.through()).toList();
       done.forEach(this::finish);
       while (!parts.isEmpty() && matching.isOverfull()) {
-        LOG.warn("the heap is full, so group {} is rebuilt later", parts.pollLastEntry().getKey());
+        Group group = parts.pollLastEntry().getValue().group();
+        LOG.warn("the heap is full, so group {} is rebuilt later", group.id());
         retryAtMillisByOrigin.put(origin, env.loop().nowMillis() + RETRY_MILLIS);
+        matching.onOverflow(group.id());
       }
       if (parts.isEmpty()) {
         end();

@@ -1,7 +1,9 @@
 package org.nearwatch.matcher.room;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Trouble;
@@ -30,11 +32,15 @@ public final class Unloader {
   /** Time for other copies to shrink or go. A fetch that does not fit either is tried no sooner. */
   private static final long PATIENCE_MILLIS = 30_000;
 
+  /** When a group first and last did not fit, since it was last live for long. */
+  private record Overflows(long firstMillis, long lastMillis) {}
+
   private final Loop loop;
   private final String self;
   private final Copies copies;
   private final RoomMeter room;
   private final Consumer<Copy> stop;
+  private final Map<Integer, Overflows> overflows = new HashMap<>();
   private Plan plan = Plan.EMPTY;
   private long leastSpareBytes;
   private long unloaded;
@@ -50,6 +56,39 @@ public final class Unloader {
 
   public void follow(Plan latest) {
     plan = latest;
+    overflows.keySet().removeIf(id -> !plan.groups().containsKey(id) || isSpare(id));
+  }
+
+  /** A state of the group has been given up for want of heap, and may be made again. */
+  public void onOverflow(int group) {
+    long now = loop.nowMillis();
+    Overflows known = overflows.get(group);
+    overflows.put(group, new Overflows(known == null ? now : known.firstMillis(), now));
+  }
+
+  /** Whether a replay of the group has waited for heap, or failed for want of it, for too long. */
+  public boolean isOutgrown(int group) {
+    Copy copy = copies.get(group);
+    return (copy != null && isOverdue(copy)) || rests(group);
+  }
+
+  /**
+   * Whether the group's replays keep overflowing, and none is to begin for a while. The planner
+   * would take each for a copy that is coming, and never have the group rebuilt from the store.
+   */
+  public boolean rests(int group) {
+    Overflows known = overflows.get(group);
+    return plan.hasStore()
+        && known != null
+        && known.lastMillis() - known.firstMillis() >= PATIENCE_MILLIS
+        && loop.nowMillis() - known.lastMillis() < PATIENCE_MILLIS;
+  }
+
+  private boolean hasRecovered(int group, Overflows known) {
+    Copy copy = copies.get(group);
+    return copy != null
+        && copy.isLive()
+        && loop.nowMillis() - known.lastMillis() >= PATIENCE_MILLIS;
   }
 
   /** Counting goes through every copy and file, so it waits until the heap could have filled. */
@@ -80,7 +119,11 @@ public final class Unloader {
   }
 
   private boolean isSpare(Copy copy) {
-    Group group = plan.groups().get(copy.group);
+    return isSpare(copy.group);
+  }
+
+  private boolean isSpare(int id) {
+    Group group = plan.groups().get(id);
     return group != null && group.holder(self) == null;
   }
 
@@ -90,6 +133,7 @@ public final class Unloader {
     unloadedLive += copy.isLive() && !isSpare(copy) ? 1 : 0;
     long bytes = RoomMeter.heapBytes(copy.weight());
     stop.accept(copy);
+    onOverflow(copy.group);
     for (Copy stored : copies.revert(copy)) {
       stored.unloadedBytes = bytes;
       stored.unloadedAtMillis = loop.nowMillis();
@@ -98,17 +142,19 @@ public final class Unloader {
 
   /** Whether a stored copy may be loaded. One that did not fit waits until it would. */
   public boolean fits(Copy copy) {
-    return copy.unloadedBytes == 0 || copy.unloadedBytes <= room.spareBytes();
+    return !rests(copy.group)
+        && (copy.unloadedBytes == 0 || copy.unloadedBytes <= room.spareBytes());
   }
 
   /** Its group may have shrunk since the time that its replay would have to pass through. */
   public boolean isOverdue(Copy copy) {
     return copy.state == Copy.State.STORED
         && !fits(copy)
-        && loop.nowMillis() - copy.unloadedAtMillis >= PATIENCE_MILLIS;
+        && (rests(copy.group) || loop.nowMillis() - copy.unloadedAtMillis >= PATIENCE_MILLIS);
   }
 
   public void report(NodeStatus.Builder status) {
+    overflows.entrySet().removeIf(each -> hasRecovered(each.getKey(), each.getValue()));
     status.figure("copies_unloaded_total", unloaded);
     status.figure("copies_unloaded_live_total", unloadedLive);
     room.markTooLarge();
