@@ -47,3 +47,5 @@ A sampled key that one task meets in a second partition now fails it as well, wh
 **Cost.** Adding partitions always stops the connector. A backlog needs one listing, and a task that keeps up one for each poll, at most every 200 ms. That wait, and a fetch that is ahead of it on the connection, delay a record. Not measured.
 
 **Left.** A topic that grew before anybody read it, whose keys do not show that (`aTopicThatGrewBeforeItWasFirstReadBringsNothingBack`). After compaction it equals a sound topic, as said above. Before, only a reader of all partitions could tell.
+
+**A tester of that fix** grew a topic before a finalize, when the cluster keeps no count. A task that had only added partitions found no note, and wrote 56 tombstones ahead of the others' backlog. Such a task now goes by the note of partition 0 (`aTaskWithOnlyAnAddedPartitionGoesByTheFirstOnesCount`), in the same call.

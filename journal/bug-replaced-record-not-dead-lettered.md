@@ -19,3 +19,5 @@ Either would store the old versions. A gateway of 0.4.0 refuses the op, and the 
 **Tests.** `NearwatchSinkTaskTest.aRecordThatIsNoPostIsReportedEvenIfALaterOneReplacesIt` and the next two. `KafkaSinkIT` now demands
 every bad record in the dead letters. **Cost.** A poll that repeats an id takes one more call for each 128 KiB of replaced
 records, which no log node sees; not measured.
+
+**A tester of the fix** found the same for a record that a tombstone overtakes while the store is full. Those are now checked too (`aBadRecordThatATombstoneHasOvertakenIsStillReported`).

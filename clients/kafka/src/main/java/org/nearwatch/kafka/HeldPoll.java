@@ -74,12 +74,16 @@ final class HeldPoll {
   }
 
   List<SinkRecord> records() {
-    return stillDue(held);
+    return List.copyOf(held);
   }
 
   /** Without the records that would bring back what a later tombstone has withdrawn. */
   List<SinkRecord> stillDue(List<SinkRecord> records) {
     return records.stream().filter(each -> early.isEmpty() || !isOvertaken(each)).toList();
+  }
+
+  List<SinkRecord> overtaken(List<SinkRecord> records) {
+    return early.isEmpty() ? List.of() : records.stream().filter(this::isOvertaken).toList();
   }
 
   private boolean isOvertaken(SinkRecord record) {

@@ -128,7 +128,7 @@ public final class NearwatchSinkTask extends SinkTask {
       if (held.isHolding()) {
         readOn(records);
       } else {
-        if (!findsRoom(held.stillDue(records), records)) {
+        if (!findsRoom(records, records)) {
           held.hold(records);
         }
         held.end(records);
@@ -156,7 +156,7 @@ public final class NearwatchSinkTask extends SinkTask {
     if (canReadOn) {
       List<SinkRecord> tombstones = records.stream().filter(each -> each.value() == null).toList();
       List<SinkRecord> good = new ArrayList<>(tombstones);
-      write(tombstones, records, (bad, cause) -> good.remove(bad));
+      write(tombstones, List.of(), records, (bad, cause) -> good.remove(bad));
       good.forEach(held::wroteEarly);
     }
     boolean isDue =
@@ -176,7 +176,7 @@ public final class NearwatchSinkTask extends SinkTask {
   private boolean findsRoom(List<SinkRecord> records, List<SinkRecord> polled)
       throws InterruptedException {
     try {
-      write(records, polled, this::report);
+      write(held.stillDue(records), held.overtaken(records), polled, this::report);
     } catch (RetriableException e) {
       if (e.getCause() instanceof NearwatchException refusal && refusal.status() == NO_ROOM) {
         LOG.warn("Only tombstones are written for now: {}", refusal.getMessage());
@@ -195,6 +195,7 @@ public final class NearwatchSinkTask extends SinkTask {
 
   private void write(
       List<SinkRecord> records,
+      List<SinkRecord> overtaken,
       List<SinkRecord> polled,
       BiConsumer<SinkRecord, RuntimeException> onBad)
       throws InterruptedException {
@@ -204,7 +205,7 @@ public final class NearwatchSinkTask extends SinkTask {
       try {
         new RecordBatchWriter(
                 requireNonNull(client), claimOf, requireNonNull(fields), batchName, onBad)
-            .write(records);
+            .write(records, overtaken);
       } catch (NearwatchException e) {
         // They are fenced, or a try is still under way, which the next claims will fence.
         claims.drop(records.stream().map(PartitionOwnership::partitionOf).toList());

@@ -121,18 +121,28 @@ final class PartitionOwnership {
   void readNotes(Collection<TopicPartition> partitions) {
     Set<TopicPartition> unread = new HashSet<>(partitions);
     unread.removeAll(notes.keySet());
+    Set<TopicPartition> asked = new HashSet<>(unread);
+    unread.forEach(each -> asked.add(firstOf(each)));
     Map<TopicPartition, OffsetAndMetadata> last =
-        unread.isEmpty() ? Map.of() : consumer.committed(unread, WAIT);
+        asked.isEmpty() ? Map.of() : consumer.committed(asked, WAIT);
     for (TopicPartition each : unread) {
-      OffsetAndMetadata before = last.get(each);
-      String note = before == null ? "" : before.metadata();
-      Matcher counted = COUNTED_NOTE.matcher(note);
+      String note = noteOf(last.get(each));
+      Matcher own = COUNTED_NOTE.matcher(note);
+      // A partition that was added has no note, and its task may have no other partition.
+      Matcher counted = own.matches() ? own : COUNTED_NOTE.matcher(noteOf(last.get(firstOf(each))));
       if (counted.matches()) {
-        note = counted.group(1);
         firstCounts.put(each, Integer.valueOf(counted.group(2)));
       }
-      notes.put(each, noteAfter(note));
+      notes.put(each, noteAfter(own.matches() ? own.group(1) : note));
     }
+  }
+
+  private static TopicPartition firstOf(TopicPartition partition) {
+    return new TopicPartition(partition.topic(), 0);
+  }
+
+  private static String noteOf(@Nullable OffsetAndMetadata commit) {
+    return commit == null ? "" : commit.metadata();
   }
 
   /** Of a partition whose note was read: how many its topic had when the connector first looked. */

@@ -36,9 +36,11 @@ record RecordBatchWriter(
   /** The last of these records of one id is under way. */
   private record Sent(String id, Deque<SinkRecord> records, CompletableFuture<Receipt> receipt) {}
 
-  void write(Collection<SinkRecord> records) throws InterruptedException {
+  /** The {@code overtaken} records are only judged. Later tombstones have been written already. */
+  void write(Collection<SinkRecord> records, List<SinkRecord> overtaken)
+      throws InterruptedException {
     Queue<Sent> sent = new ArrayDeque<>();
-    List<SinkRecord> replaced = new ArrayList<>();
+    List<SinkRecord> replaced = new ArrayList<>(overtaken);
     try {
       for (Map.Entry<String, Deque<SinkRecord>> each : byId(records).entrySet()) {
         sent.add(sendLast(each.getKey(), each.getValue()));

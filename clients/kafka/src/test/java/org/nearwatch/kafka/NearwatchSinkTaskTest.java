@@ -237,6 +237,18 @@ class NearwatchSinkTaskTest {
   }
 
   @Test
+  void aBadRecordThatATombstoneHasOvertakenIsStillReported() {
+    List<SinkRecord> later = List.of(ad("b", "400", 11), ad("b", null, 12));
+    task.put(records("429"));
+    task.put(later);
+    hasRoom = true;
+    task.put(List.of());
+    task.put(later);
+    assertThat(worker.badOffsets).containsExactly(11L);
+    assertThat(sent("text")).doesNotContain("400");
+  }
+
+  @Test
   void aTombstoneThatWentAheadHidesNoRecordOfATopicThatIsMadeAnew() {
     task.put(records("429"));
     task.put(List.of(ad("b", null, 11)));
@@ -449,6 +461,18 @@ class NearwatchSinkTaskTest {
     }
     task.put(records("risked"));
     assertThat(sent("text")).containsExactly("risked");
+  }
+
+  @Test
+  void aTaskWithOnlyAnAddedPartitionGoesByTheFirstOnesCount() {
+    isFinalized = false;
+    task.put(List.of());
+    worker.describe("ads", 2, 11);
+    worker.consumer.assign(Set.of(ADDED));
+    worker.consumer.seek(ADDED, 0);
+    restart();
+    assertThatGrowthIsRefused(List.of(new SinkRecord("ads", 1, null, "a", null, null, 0)));
+    assertThat(sent).isEmpty();
   }
 
   @Test

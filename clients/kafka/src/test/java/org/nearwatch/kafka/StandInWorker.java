@@ -48,7 +48,9 @@ final class StandInWorker implements SinkTaskContext {
         @Override
         public Map<TopicPartition, OffsetAndMetadata> committed(
             Set<TopicPartition> partitions, Duration wait) {
-          return group;
+          var asked = new HashMap<>(group);
+          asked.keySet().retainAll(partitions);
+          return asked;
         }
 
         @Override
