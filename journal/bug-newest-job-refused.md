@@ -21,5 +21,5 @@ A wrong clock only widens those bounds. A job that its own clock favours waits w
 
 **Tests.** `NearwatchTest.aJobThatBeganInAnOutageWaitsForTheClustersTimeAndWinsByIt` and `noOneFastClockMakesAJobTheNewer`. `FencesTest.aJobsTimeOfDayOutlastsAnOutageButNeitherALeapNorTheNextClaim` replaces the known bug, which asked the age to count an outage. That age still must not, so its floor stays.
 
-**Cost.** Six bytes for each source at format level 2, and a second look after a slow one. The newer of two jobs can still be refused if they began within about 2 s, or within a wrong clock's error, and a claim was delayed.
+**Cost.** Six bytes for each source at format level 2, and a second look after a slow one. The newer of two jobs can still be refused if they began within about 2 s, or within a wrong clock's error, and a claim was delayed (`aJobThatBeganJustAfterADelayedOneWins`, expected to fail).
 An older job can now win if a job's clock and the cluster's are wrong together: say, all are set back while the later job starts and claims, and forward again while the older one is stalled. That is beyond the one wrong clock that the promises allow.

@@ -2,6 +2,7 @@ package org.nearwatch.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -35,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.nearwatch.testkit.KnownBug;
 
 /** The client against a scripted server, which stands in for two gateways under two paths. */
 @Timeout(60)
@@ -132,6 +134,22 @@ class NearwatchTest {
     assertThat(client.claim("load", Instant.ofEpochMilli(now - HOUR)).fence).isEqualTo("load@5");
     assertThat(Json.orMissing(bodies.get(bodies.size() - 1)).path("began_by_ms").asLong())
         .isBetween(now - HOUR, now - HOUR + 1000);
+  }
+
+  @Test
+  @KnownBug(
+      value = "a claim names its job's start a second late, to allow for the clocks",
+      failsWith = "[the newer job's claim]")
+  void aJobThatBeganJustAfterADelayedOneWins() {
+    long now = System.currentTimeMillis();
+    long otherBegan = now - HOUR - 500;
+    String seen =
+        "{'epoch':5,'position':9,'age_ms':5,'began_by_ms':%d,'earliest_ms':%d,'latest_ms':%d}"
+            .formatted(otherBegan + 1000, now, now + 1000);
+    script.addAll(Collections.nCopies(3, new Answer(200, seen, false)));
+    assertThatCode(() -> client.claim("load", Instant.ofEpochMilli(now - HOUR)))
+        .as("the newer job's claim")
+        .doesNotThrowAnyException();
   }
 
   @Test

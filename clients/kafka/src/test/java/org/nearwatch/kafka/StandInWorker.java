@@ -46,7 +46,7 @@ final class StandInWorker implements SinkTaskContext {
         }
 
         @Override
-        public Map<TopicPartition, OffsetAndMetadata> committed(
+        public synchronized Map<TopicPartition, OffsetAndMetadata> committed(
             Set<TopicPartition> partitions, Duration wait) {
           var asked = new HashMap<>(group);
           asked.keySet().retainAll(partitions);
