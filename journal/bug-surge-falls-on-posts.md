@@ -105,3 +105,75 @@ The earlier bench has no check named `fresh`. Its runs would have failed that to
   58 and 85 ms before, and 33, 44 and 23 ms now.
 
 **Newer worst cases.** Others' results were up to 5.1 s late, against the 2.7 s above, and a newcomer waited 25.5 s.
+
+## How long the cluster stays busy after the surge
+
+**It becomes healthy again, 125 to 129 s after the traffic ends. The release takes 92 to 107 s**, so it stays busy too.
+Its bench only stopped sooner: the release was healthy for a moment at about 10 s, and the bench ends its wait at the
+first healthy answer.
+
+**Method.** Before is `e066ae99` and now is `d0204b9a`. They took turns, three times with no warm-up, each on a fresh
+cluster, on 32 cores of an AMD EPYC with 128 GiB and a shared host. `/v1/cluster` was read each second, and its figures
+kept every 10 s. Times count from the planned end of traffic.
+
+```sh
+bin/nearwatch up --dir "$DIR" --matchers 14 --stores 4 &
+bin/nearwatch bench --url "$GATEWAYS" --seed 51277 --shape market --scale 0.01 --stock-rate 85000 \
+  --settle 12 --measure 18 --surge-at 16
+```
+
+| runs 1, 2, 3 | before | now |
+|---|---|---|
+| healthy, and then for 10 s, from s | 106, 107, 92 | 127, 125, 129 |
+| the bench exited at s | 22, 16, 20 | 151, 145, 127 |
+| results waiting at 40 s, the peak, thousands | 963, 973, 972 | 807, 734, 748 |
+| moves | 167, 167, 208 | 391, 348, 312 |
+| CPU seconds of the whole run | 2,784, 2,503, 2,420 | 4,549, 4,405, 4,194 |
+| seconds that the cores waited for the host | 76, 8, 4 | 69, 30, 4 |
+| the gate failed on | accepts, accepts, nothing | fresh and accepts, each time |
+
+The second run of each follows, as before / now. Counts are sums over nodes, so they include copies. CPU is in cores.
+
+| s | results waiting, thousands | fills a second | live posts, thousands | matchers' CPU | stores' | gateways' |
+|---|---|---|---|---|---|---|
+| 0 | 48 / 8 | 10,304 / 3,681 | 1,844 / 1,721 | 12.9 / 7.9 | 6.3 / 7.9 | 5.0 / 3.7 |
+| 10 | 1 / 2 | 6,394 / 6,459 | 1,484 / 1,510 | 2.8 / 4.3 | 3.5 / 5.2 | 0.9 / 2.1 |
+| 20 | 167 / 135 | 11,364 / 11,022 | 983 / 985 | 4.2 / 8.6 | 5.5 / 8.2 | 0.2 / 2.9 |
+| 40 | 973 / 734 | 6,168 / 6,125 | 0 / 0 | 7.1 / 7.5 | 6.9 / 12.6 | 0.1 / 2.1 |
+| 60 | 870 / 700 | 3,461 / 1,752 | 0 / 0 | 0.9 / 1.3 | 9.3 / 18.0 | 0.1 / 1.5 |
+| 80 | 627 / 620 | 12,188 / 3,581 | 0 / 0 | 1.1 / 1.2 | 5.8 / 16.9 | 0.1 / 1.5 |
+| 100 | 140 / 551 | 11,182 / 240 | 0 / 0 | 1.5 / 1.4 | 5.5 / 16.6 | 0.1 / 1.9 |
+| 110 | 0 / 503 | 6,605 / 665 | 0 / 0 | 2.6 / 2.0 | 3.5 / 15.8 | 0.3 / 1.7 |
+| 130 | - / 0 | - / 27,772 | - / 0 | - / 1.6 | - / 2.0 | - / 0.1 |
+
+Whenever there were problems, the first said that a matcher's "results wait for the store".
+
+**The backlog comes from expiry.** What the surge left is nearly gone at 10 s. Then the whole stock expires, by 40 s,
+and the results that lose their posts ask a store that has none. At most 51 refills a second failed, and mostly none,
+so this is no loop of failures and retries.
+
+**Today's fills almost stop.** From 50 to 100 s the stores used 16 to 18 cores, against 6 to 10 before. Between 100 and
+120 s fills fell as low as 165, 240 and 6 a second, with half a million results waiting. Those were then cleared within
+10 s, at about the time that the bench closed its streams, or soon after.
+
+**Likely cause, from reading the code: recalls starve fills.** The release has no recalls.
+
+- Every 16 ticks, each waiting watch asks the store again what its result was (`Recalls.java:72`), at any distance
+  (`StorePast.java:242`).
+- It may do so while unwatched fills are late (`StorePast.java:147`), and it asks as `PROMPT` (line 170).
+- The store takes prompt asks first, on up to four threads. It starts another kind only if no prompt one is queued and
+  fewer than two run (`StoreServer.java:209` and `272`). So recalls can keep out the fills of unwatched results.
+
+**What this does not show.**
+
+- **That recalls are the cause.** They were not counted, and nothing was profiled. The rule at line 147 came with
+  `8edaff7b`, after the slow drains of `7ffb467a`, so it cannot explain those.
+- **That today's code is slower under the same load.** The release's watchers had left by 22 s, and today's stayed for
+  about 100 to 120 s.
+- **That it recovers while watchers stay.** No run kept them to the end.
+- **Why an empty store is slow to search**, in both versions.
+
+The load generator warned that it was at its limit in all six runs. Of a million posts, 797,000 to 930,000 were live
+when traffic began before, and 709,000 to 772,000 now.
+
+**Another reading, also untested.** The backlog cleared 80 to 90 s after the last post expired, which is about when removed posts leave the store's files. Until then, a search that finds nothing passes over all of them. That would also explain the release, and the slow runs from before `8edaff7b`. Nothing was changed.

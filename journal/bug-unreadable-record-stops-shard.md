@@ -28,3 +28,5 @@ A spare is now deleted only on the word of a holder that has read all its files.
 It would take a remove that goes to every group and through every subscription.
 
 A tester of this fix found two more on real processes: [a scar spread a node's own damage](bug-scar-spreads-damage.md), and [a stale holder never took a scarred copy](bug-stale-holder-refuses-scar.md).
+
+`status` named only the first ten stretches of such positions, and a tester lost four posts in a restore that it had never named. It now gives their number too (`aListOfThemThatIsCutShortSaysSo`).

@@ -326,10 +326,11 @@ final class ShardCopy {
         failed.andThen(_ -> shelf.release(files)));
   }
 
-  /** Whether it has scars, and could serve but for those. */
+  /** Whether it has scars, and could serve but for the records that those name. */
   boolean isOnlyScarred() {
     return open != null
         && !scars().isEmpty()
+        && scars().stream().noneMatch(Scar::reachesIndex)
         && open.upkeep().scarsAreUpToDate()
         && bestCheckpoint() != null;
   }

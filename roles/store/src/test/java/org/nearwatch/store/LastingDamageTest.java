@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,6 +40,14 @@ class LastingDamageTest {
     rig.trimPast(rig.end);
     assertThat(rig.segments("s0")).filteredOn(name -> ShardDraft.owns(0, name)).hasSizeLessThan(12);
     rig.awaitProblem("no node can read the records at positions");
+  }
+
+  @Test
+  void aListOfThemThatIsCutShortSaysSo() {
+    damageTheOnlyCopy();
+    Stream.of(0.05, 0.15, 0.2, 0.25, 0.3).forEach(where -> rig.damage("s0", 0, where));
+
+    rig.awaitProblem(" and more, ");
   }
 
   @Test
@@ -218,6 +227,23 @@ class LastingDamageTest {
     rig.world.runFor(60_000);
 
     assertThat(readablePosts()).isEqualTo(readable);
+  }
+
+  @Test
+  void aSpareIsKeptIfTheHoldersLackTablesThatItHas() {
+    damageTheOnlyCopy();
+    addSecondNode();
+    rig.damage("s1", 0, 0.7);
+    rig.world.runFor(20_000);
+    rig.join("s2", "a");
+    rig.drain("s0");
+    rig.await("the move", () -> rig.plan().shards().getFirst().holder("s0") == null);
+    // It may have got sound tables from the spare.
+    rig.machine("s2").kill();
+
+    rig.world.runFor(5000);
+
+    assertThat(Shelf.checkpointed(rig.machine("s0").disk().list())).contains(0);
   }
 
   @Test

@@ -132,6 +132,10 @@ final class IndexSegment extends Run {
     return size;
   }
 
+  int firstBlockOfIndex() {
+    return (int) ((rows + (long) ROW_BYTES * size + Integer.BYTES) >> SegmentFile.BLOCK_BITS);
+  }
+
   BlockInput cursor() {
     return BlockInput.atRandom(file, handle);
   }

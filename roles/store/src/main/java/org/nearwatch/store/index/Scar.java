@@ -12,8 +12,9 @@ import org.nearwatch.core.io.DiskFile;
  *
  * @param blocks those that are bad
  * @param positions of the live records that no node can read
+ * @param reachesIndex whether a bad block has more than records and rows, and so may hide others
  */
-public record Scar(SegmentFile file, BitSet blocks, Stretches positions) {
+public record Scar(SegmentFile file, BitSet blocks, Stretches positions, boolean reachesIndex) {
   /** It blocks. */
   public static Scar of(SegmentFile file, Stretches positions, Disk disk) throws IOException {
     BitSet blocks = new BitSet();
@@ -26,7 +27,9 @@ public record Scar(SegmentFile file, BitSet blocks, Stretches positions) {
         }
       }
     }
-    return new Scar(file, blocks, positions);
+    IndexSegment segment = IndexSegment.open(disk, file);
+    segment.close();
+    return new Scar(file, blocks, positions, blocks.length() > segment.firstBlockOfIndex());
   }
 
   /** Whether a read that failed was bound to, for this scar. */

@@ -11,6 +11,8 @@ import org.nearwatch.core.wire.WireWriter;
 
 /** A set of positions, as stretches that do not overlap. */
 public final class Stretches {
+  private static final int MOST_NAMED = 10;
+
   /** The last position of each, by its first. */
   private final NavigableMap<Long, Long> ends = new TreeMap<>();
 
@@ -78,13 +80,14 @@ public final class Stretches {
   /** Names the first few. */
   @Override
   public String toString() {
+    String others = ends.size() > MOST_NAMED ? " and more, " + size() + " in all" : "";
     return ends.entrySet().stream()
-        .limit(10)
+        .limit(MOST_NAMED)
         .map(
             each ->
                 each.getKey()
                     + (each.getKey().equals(each.getValue()) ? "" : " to " + each.getValue()))
-        .collect(Collectors.joining(", "));
+        .collect(Collectors.joining(", ", "", others));
   }
 
   public void write(WireWriter out) {
