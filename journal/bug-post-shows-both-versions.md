@@ -25,6 +25,8 @@ A tester later saw both versions for 0.1 s after a shard had answered a `PUT` ag
 But the log does know, as long as its retry keys hold the whole feed. So the gateway sends a repost that says what is true without a store: nothing was live at position 0. The log answers a retry, stores an id that it has never seen,
 and calls the rest stale, which becomes 503. The tests are `ExpiredPostsTest.whileTheStoreIsDownItIsRefusedAndANewIdIsNot` and `EditorTest.aSilentShardRefusesThePostsOfIdsThatTheLogCannotCallUnused`.
 
+Testers found two more ways into the same gap, which this closes too: a batch whose `POST` had been let off its lookup before the shard answered its `PUT`, and one unreadable id that failed the lookup of a whole batch.
+
 That costs availability. Past 16 million positions, or after a restore or a forced recovery, every new `POST` with an id gets 503 while its shard has no live copy, and so do the later lines of its batch. Both clients give each post an id, and retry for a minute.
 
 **Tests.** `ExpiredPostsTest.aPostThatReusesALiveIdNeverShowsBesideTheOldOne` failed before. `EditorTest` has the race with a put, the retry and the silent shard.

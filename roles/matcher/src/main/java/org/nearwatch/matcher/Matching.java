@@ -249,6 +249,7 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     feedMark.saw(step.position(), step.checksum());
     leapt.accept(step.leaptTo());
     delivery.leapt(step.leaptTo());
+    expiries.stepped(step.position(), step.wallMillis());
     int records = step.records();
     meter.received(records);
     for (int i = 0; i < step.copies(); i++) {

@@ -73,6 +73,25 @@ class ExpiredPostsTest {
   }
 
   @Test
+  void norDoesAStoreNodeWithASlowClockNameAnExpiredPost() {
+    List<NodeSpec> stores = cluster.all(Role.STORE);
+    NodeSpec slow = cluster.named(bazaar.feed.plan().shards().getFirst().stores().getFirst());
+    cluster.machine(slow).jumpWallClock(-3_600_000);
+    long expiry = bazaar.world.wallMillis() + 2000;
+    bazaar.write(Bazaar.each(1, 20, lonE7 -> expiring(lonE7, expiry)));
+    long live = bazaar.write(Bazaar.lamp(1000));
+    stores.stream().filter(node -> !node.equals(slow)).forEach(n -> cluster.machine(n).kill());
+    bazaar.world.runFor(5000);
+    Subscription search = bazaar.subscribe(/* existing= */ true);
+    bazaar.world.runFor(5000);
+    cluster.machine(slow).setWallClockRight();
+    bazaar.heal();
+
+    assertThat(bazaar.result(search)).containsExactly(live);
+    assertThat(filled()).containsOnly(live);
+  }
+
+  @Test
   void noStreamGainsASpareThatExpiredInAnOutageOfTheStore() {
     assertNoExpiredSpareIsSent(ExpiredPostsTest::expiring);
   }
@@ -211,6 +230,26 @@ class ExpiredPostsTest {
     bazaar.world.runFor(10_000);
 
     assertThat(watch(search).matchesSent()).isOne();
+  }
+
+  @Test
+  void aMatchersSlowClockLetsNoExpiredSpareInAndHoldsNoRenewedOne() {
+    Notifier notifier = follow();
+    Subscription search = searchWithRenewedSpare(3000, 20_000);
+    List<NodeSpec> holders = bazaar.holders(search);
+    holders.subList(1, holders.size()).forEach(node -> cluster.machine(node).kill());
+    cluster.machine(holders.getFirst()).jumpWallClock(-3_600_000);
+    bazaar.write(Bazaar.withdrawal(0));
+    bazaar.world.runFor(Recovery.FRESH_MILLIS);
+    assertThat(notifier.matchesTold()).as("lamp 0 and the renewed one").isEqualTo(2);
+    bazaar.write(expiring(150_000, bazaar.world.wallMillis() + 1000));
+    stopSweeps();
+    bazaar.world.runFor(4000);
+
+    bazaar.write(Bazaar.withdrawal(1));
+    bazaar.world.runFor(3000);
+
+    assertThat(notifier.matchesTold()).isEqualTo(2);
   }
 
   @Test

@@ -4,7 +4,8 @@ import org.nearwatch.core.io.Env;
 
 /**
  * The clock of a node that follows no roster. It fetches one only when the time of day is about to
- * matter, so that a fast clock misleads it for a second at most. Confined to the loop.
+ * matter, so that a fast clock misleads it for a second at most. A slow one is made up for by the
+ * feed's time. Confined to the loop.
  */
 public final class CheckedClock {
   /** For a {@link RosterClient} to ask twice. */
@@ -18,23 +19,34 @@ public final class CheckedClock {
   private final TimeOfDay hosts;
   private long checkAtMillis = Long.MIN_VALUE;
 
+  /** The feed's time of day at the steady clock's zero, by its newest tick. */
+  private long feedOrigin = Clocks.LONG_AGO;
+
   public CheckedClock(Env env, ClusterSpec cluster) {
     this.env = env;
     this.cluster = cluster;
     hosts = new TimeOfDay(env.loop());
   }
 
-  /**
-   * Whether this node's clock has passed a time of day, and no other hosts are known to deny it.
-   */
+  /** Takes the time of day of a tick that is newer than all before. */
+  public void saw(long tickMillis) {
+    feedOrigin = tickMillis - env.loop().nowMillis();
+  }
+
+  /** The later of this node's time and the feed's. It may be fast. */
+  public long millis() {
+    return Math.max(env.loop().wallMillis(), feedOrigin + env.loop().nowMillis());
+  }
+
+  /** Whether that has passed a time of day, and no other hosts are known to deny it. */
   public boolean hasPassed(long millis) {
-    if (env.loop().wallMillis() < millis) {
+    if (millis() < millis) {
       return false;
     }
     if (env.loop().nowMillis() >= checkAtMillis) {
       check();
     }
-    return hosts.presumedMillis() >= millis;
+    return !hosts.isKnown() || hosts.presumedMillis() >= millis;
   }
 
   private void check() {

@@ -79,7 +79,7 @@ public final class TimeOfDay implements InstantSource {
 
   /** The time for what only delays if it is early. Until it is known, the own clock decides. */
   public long presumedMillis() {
-    return isKnown() ? Math.min(loop.wallMillis(), earliestMillis()) : loop.wallMillis();
+    return isKnown() ? Math.min(millis(), earliestMillis()) : loop.wallMillis();
   }
 
   /** It is no later than this. */

@@ -24,6 +24,9 @@ public final class OverdueMatches {
 
   /** What other nodes know. */
   public interface Witnesses {
+    /** The time of day, or a later one. */
+    long millis();
+
     /** Whether a time of day has passed. */
     boolean hasPassed(long millis);
 
@@ -106,7 +109,7 @@ public final class OverdueMatches {
       return false;
     }
     long expiry = PostFacts.expiresAtMillis(record, 0);
-    if (expiry >= loop.wallMillis()) {
+    if (expiry >= others.millis()) {
       return false;
     }
     if (PostFacts.lifeEndMillis(record) != 0) {

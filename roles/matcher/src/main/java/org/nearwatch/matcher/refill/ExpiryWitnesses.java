@@ -52,6 +52,18 @@ public final class ExpiryWitnesses implements OverdueMatches.Witnesses {
     }
   }
 
+  /** Call it for each step, before its copies are offered there. */
+  public void stepped(long position, long tickMillis) {
+    if (position > overdue.highest()) {
+      clock.saw(tickMillis);
+    }
+  }
+
+  @Override
+  public long millis() {
+    return clock.millis();
+  }
+
   @Override
   public boolean hasPassed(long millis) {
     return clock.hasPassed(millis);
@@ -74,7 +86,7 @@ public final class ExpiryWitnesses implements OverdueMatches.Witnesses {
     }
     awaitsSweeps = true;
     store.swept(
-        env.loop().wallMillis(),
+        clock.millis(),
         least,
         new StoreClient.Reply<>() {
           @Override
