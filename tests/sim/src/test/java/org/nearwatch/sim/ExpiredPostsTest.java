@@ -14,9 +14,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.changes.protocol.Part;
+import org.nearwatch.core.cluster.Clocks;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Setting;
+import org.nearwatch.core.cluster.TimeOfDay;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.record.Fill;
 import org.nearwatch.core.record.PostFacts;
@@ -89,6 +91,18 @@ class ExpiredPostsTest {
 
     assertThat(bazaar.result(search)).containsExactly(live);
     assertThat(filled()).containsOnly(live);
+  }
+
+  @Test
+  void aNodeThatHearsTooFewHostsForABoundStillPresumesTheTime() {
+    var time = new TimeOfDay(cluster.gateway(bazaar.gateway).loop());
+    long now = bazaar.world.wallMillis();
+    var heard = cluster.all(Role.LOG).stream().limit(2).map(log -> new Clocks.Reading(log, now));
+
+    time.review(new Clocks(heard.toList()), cluster.all());
+
+    assertThat(time.isKnown() && !time.hasEarliest()).isTrue();
+    assertThat(time.presumedMillis()).isEqualTo(now);
   }
 
   @Test

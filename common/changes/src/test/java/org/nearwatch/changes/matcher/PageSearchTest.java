@@ -247,7 +247,7 @@ class PageSearchTest {
       var out = new WireWriter();
       assertThat(
               new PageDraft(question, some, records::get, 1, 1)
-                  .write(out, NONE_OVERDUE, /* mayWithhold= */ true))
+                  .write(out, NONE_OVERDUE, /* mayWithhold= */ false))
           .isTrue();
       Page page = Page.read(question, false, new WireReader(out.toBytes()));
       page.forEach(

@@ -77,9 +77,9 @@ public final class TimeOfDay implements InstantSource {
     return known != null && known.earliestMillis() != Clocks.LONG_AGO;
   }
 
-  /** The time for what only delays if it is early. Until it is known, the own clock decides. */
+  /** The time for what only delays if it is early. Without a bound, this node's decides. */
   public long presumedMillis() {
-    return isKnown() ? Math.min(millis(), earliestMillis()) : loop.wallMillis();
+    return hasEarliest() ? Math.min(millis(), earliestMillis()) : millis();
   }
 
   /** It is no later than this. */
