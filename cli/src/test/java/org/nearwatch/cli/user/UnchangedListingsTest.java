@@ -3,6 +3,7 @@ package org.nearwatch.cli.user;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.nearwatch.testkit.KnownBug;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.List;
@@ -109,6 +110,20 @@ class UnchangedListingsTest {
     String tuesday =
         heading + rated(200, 200 + added, numbers, true) + rated(0, 200, numbers, true);
     assertThat(alerts(monday, tuesday)).hasSize(added);
+  }
+
+  @Test
+  @KnownBug(
+      value = "a large file is only sampled, and the sample can lack its few old rows",
+      failsWith = "[alerts]")
+  void norDoTheyInALargeFile() throws Exception {
+    String heading = "id,lat,lon,text,rating\n";
+    int added = 120_000;
+    String tuesday = heading + rated(60, 60 + added, 1 << 20, true) + rated(0, 60, 1 << 20, true);
+
+    assertThat(alerts(heading + rated(0, 60, 1 << 20, false), tuesday).size())
+        .as("alerts")
+        .isEqualTo(added);
   }
 
   private static String rated(int from, int to, int numbers, boolean dropsZeroes) {

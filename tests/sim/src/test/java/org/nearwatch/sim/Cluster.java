@@ -52,6 +52,10 @@ final class Cluster {
   final SimLog log;
   final Offering offering;
 
+  /** Only then may there be a post that no store node can read. */
+  boolean hasSpoiltStoreFiles;
+
+
   /** What the matchers have little of, if anything. */
   final @Nullable Room scarce;
 

@@ -265,6 +265,7 @@ final class Faults {
 
   /** Rot may lie unseen until the bytes are read, so from now on no other disk may be lost. */
   private void corrupt(NodeSpec node) {
+    cluster.hasSpoiltStoreFiles |= node.role() == Role.STORE;
     mayHideRot = true;
     SimDisk disk = cluster.machine(node).disk();
     for (String name : some(disk.list())) {

@@ -172,7 +172,7 @@ final class Feed {
         post != null
             && post.isLiveAt(position)
             && (Arrays.equals(record, Removal.of(post.position, post.record, reason))
-                || StandIn.isBlindRemove(record, 0)),
+                || (cluster.hasSpoiltStoreFiles && StandIn.isBlindRemove(record, 0))),
         () -> "the remove at " + position + " is of no live post");
     POSTS_COME_AND_GO.require(
         reason != Removal.Reason.EXPIRED

@@ -77,6 +77,7 @@ class UnreadablePostsTest {
         }
       }
     }
+    bazaar.cluster.hasSpoiltStoreFiles = true;
     stores.forEach(bazaar.cluster::start);
     bazaar.await("the scar", () -> bazaar.problems().toString().contains("no node can read"));
     bazaar.world.runFor(10_000);
