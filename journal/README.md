@@ -670,7 +670,7 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-expired-posts-after-outage](bug-expired-posts-after-outage.md): After an outage of the store, streams got posts that had expired.
 - [bug-slow-clock-lets-expired-in](bug-slow-clock-lets-expired-in.md): One slow clock let expired posts into streams.
 - [bug-few-hosts-let-expired-in](bug-few-hosts-let-expired-in.md): With over half of the hosts down, no post seemed overdue.
-- [bug-came-expired-makes-moved-up](bug-came-expired-makes-moved-up.md): A post that came expired makes a match come again as `moved_up` (open).
+- [bug-came-expired-makes-moved-up](bug-came-expired-makes-moved-up.md): A post that came expired made a match come again as `moved_up`.
 - [bug-overdue-match-stops-group](bug-overdue-match-stops-group.md): One expired post that nobody could read stopped its group's changes.
 - [bug-restart-makes-match-overdue](bug-restart-makes-match-overdue.md): After a matcher's restart, a match that had entered in time was held back.
 - [bug-checker-owes-an-expired-post](bug-checker-owes-an-expired-post.md): The fault tests' checker demanded a result for a post that came expired.

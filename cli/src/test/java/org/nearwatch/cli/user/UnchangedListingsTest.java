@@ -3,7 +3,6 @@ package org.nearwatch.cli.user;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.nearwatch.testkit.KnownBug;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.List;
@@ -12,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.nearwatch.testkit.KnownBug;
 
 /** Which differences between two exports are edits. An apostrophe stands for a double quote. */
 class UnchangedListingsTest {

@@ -159,9 +159,31 @@ class ContentsTest {
     assertThat(past(truth.question(), to - 30, to).memory()).isEqualTo(Memory.WHOLE);
   }
 
+  @Test
+  void aPostThatCameExpiredHasNoPartInThePast() throws IOException {
+    byte[] lamp = "lamp".getBytes(StandardCharsets.UTF_8);
+    byte[] post = PostFacts.expiring(Records.post(0, 0, lamp, new byte[1]), 1000);
+    contents.keepPastFrom(0, 4096);
+    contents.add(2, post.clone());
+    contents.removePost(2, 3);
+    PostFacts.setOverdue(post, 0, true);
+    contents.add(4, post);
+    contents.removePost(4, 5);
+    byte[] subscribe = Records.subscribe(0, 0, 1, lamp, new byte[0]);
+    var question = new Question(subscribe, 0, Reach.through(Double.POSITIVE_INFINITY), 1);
+
+    assertThat(past(question, 1, 5).removed())
+        .map(each -> each.match().position())
+        .containsExactly(2L);
+  }
+
   private PastAnswer past(Truth.Asked question, long from, long to) throws IOException {
+    return past(question.question(), from, to);
+  }
+
+  private PastAnswer past(Question question, long from, long to) throws IOException {
     try (View view = contents.view()) {
-      var inquiry = new Inquiry(new PastQuestion(question.question(), from, to), view);
+      var inquiry = new Inquiry(new PastQuestion(question, from, to), view);
       assertThat(inquiry.advance(view, Long.MAX_VALUE)).isTrue();
       return inquiry.past();
     }

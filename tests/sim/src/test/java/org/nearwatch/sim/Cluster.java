@@ -55,7 +55,6 @@ final class Cluster {
   /** Only then may there be a post that no store node can read. */
   boolean hasSpoiltStoreFiles;
 
-
   /** What the matchers have little of, if anything. */
   final @Nullable Room scarce;
 

@@ -10,6 +10,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.AttributeCodes;
+import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.PostWords;
 import org.nearwatch.core.record.Reach;
 import org.nearwatch.core.record.Records;
@@ -159,7 +160,10 @@ final class NearestSearch {
             question.withAttributes() ? StoredMatch.attributesOf(post) : null);
     long removedAt = span == null || isLive ? Long.MAX_VALUE : span.removes().of(position);
     if (span != null && removedAt <= span.to()) {
-      removed.add(new PastAnswer.Removed(match, removedAt));
+      // One that came expired was in no result, and so has pushed nothing out.
+      if (!PostFacts.isOverdue(post, 0)) {
+        removed.add(new PastAnswer.Removed(match, removedAt));
+      }
       return;
     }
     found.add(match);
