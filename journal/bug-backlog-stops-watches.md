@@ -1,4 +1,6 @@
-# Other users' late fills stopped a watch's `progress`
+# Other users' late fills stop a watch's `progress` (open)
+
+The fix below was built, and then [taken back](#why-it-was-taken-back), with its new tests.
 
 **Found by** the model that made [recalls](a-store-with-a-past.md) give way to late fills. It left `OverlappingWaitsTest.onAWatchBehindABacklogOfFills` as a known bug.
 
@@ -23,3 +25,11 @@ Those recalls are as few as the watched waits, and the fills of those already go
 | Let pages recall too | A round asks twice about every short result, ahead of the fills. That lengthens the backlog, and so the next round |
 | Give pages a small share of the store | A `progress` needs all of a round's recalls. A part of them delays the other changes, and gains nothing |
 | Let them recall if only the log is late | It would mend that test. But the log is late on crowded machines, where the store has nothing to spare either |
+
+## Why it was taken back
+
+A whole run of the tests then failed `TwoMachinesIT` and `StoreFaultsIT`: resumes repeated unchanged results, 6 of 1,550 and 2 of 7,763. Three more runs of the first, which printed each repeat, failed once. There, the results had been rebuilt about 3,400 positions before the `progress` that their reader resumed from, so they had evidently still waited at it.
+
+The fix let `progress` pass results that wait while fills are late. A resume from there needs the store's past to tell that nothing has changed, and that recall still gave way to late fills. So a [rare wrong signal](bug-first-delta-after-rebuild.md) became a common one, in exchange for a delay. Three runs without the fix passed.
+
+Making that recall pressing too would mend most cases, but not a store that goes down in between. It was not tried. The checker was left as it is.

@@ -176,4 +176,4 @@ so this is no loop of failures and retries.
 The load generator warned that it was at its limit in all six runs. Of a million posts, 797,000 to 930,000 were live
 when traffic began before, and 709,000 to 772,000 now.
 
-**Another reading, also untested.** The backlog cleared 80 to 90 s after the last post expired, which is about when removed posts leave the store's files. Until then, a search that finds nothing passes over all of them. That would also explain the release, and the slow runs from before `8edaff7b`. Nothing was changed.
+**Another reading, also untested.** The backlog cleared 80 to 90 s after the last post expired, which is about when removed posts leave the store's files. Until then, a search that finds nothing passes over all of them. That would also explain the release, and the slow runs from before `8edaff7b`. That commit has since been [taken back](bug-backlog-stops-watches.md), for another reason.

@@ -7,7 +7,7 @@
 **Fix.** The matcher [asks the store what they were](a-store-with-a-past.md).
 
 **The run at full size,** scaled down, is `OverlappingWaitsTest.onAWatchBehindABacklogOfFills`: 60,000 newcomers that nobody watches wait for a slow store, while the posts of 40 watched results keep leaving.
-Every event is held to the brute force. Without recalls the watch gets its results and no `progress` for all the 8 s that posts leave, as in that run. With them it was at most 1 s late. Recalls then gave way to fills that are late, which [broke that test for a time](bug-backlog-stops-watches.md). The backlog is not needed for that: it only lengthens each wait, so that fewer removals make them overlap.
+Every event is held to the brute force. Without recalls the watch gets its results and no `progress` for all the 8 s that posts leave, as in that run. With them it was at most 1 s late. But recalls now give way to fills that are late, so that test is a known bug. The backlog is not needed for that: it only lengthens each wait, so that fewer removals make them overlap.
 That run's own reports are lost, so this is the same symptom, and no proof of the same cause.
 
 **Tests.** `OverlappingWaitsTest`, and `briefWaitsForFillsThatOverlapDoNotPutProgressOffForEver` and `briefWaitsThatOverlapDoNotPutProgressOffForEver` in the two `RemovalsTest`s, which were known bugs.

@@ -27,12 +27,4 @@ public interface Hindsight {
   default boolean isPrompt() {
     return true;
   }
-
-  /**
-   * The same for the questions without which a watch's {@code progress} would stop. They concern
-   * only watched results, so they go ahead of other work as the fills of those do.
-   */
-  default Hindsight pressing() {
-    return this;
-  }
 }

@@ -99,6 +99,9 @@ class OverlappingWaitsTest {
 
   /** A crowd of newcomers that nobody watches, while the stock of the watched goes on leaving. */
   @Test
+  @KnownBug(
+      value = "no result is recalled while fills are late, so waits that overlap stop progress",
+      failsWith = "[the lag behind the backlog]")
   void onAWatchBehindABacklogOfFills() {
     CheckedStream watch = watchStock();
     bazaar.cut(bazaar.cluster.all(Role.MATCHER), Role.STORE);
@@ -115,33 +118,6 @@ class OverlappingWaitsTest {
         .as("the backlog has lasted")
         .anyMatch(each -> bazaar.cluster.status(each).figures().get("refills_queued") > 1000);
     assertThat(lag).as("the lag behind the backlog").isLessThanOrEqualTo(Recovery.FRESH_MILLIS);
-  }
-
-  /** A refill writes twice, so each wait lasts over a second, though the store is idle. */
-  @Test
-  void onAWatchWhoseFillsAreLateForTheLog() {
-    CheckedStream watch = watchStock();
-    bazaar.delay(Role.MATCHER, Role.LOG, 500);
-
-    long lag = worstLagMillis(this::sell, watch::progress);
-
-    assertThat(bazaar.cluster.all(Role.MATCHER))
-        .anyMatch(each -> bazaar.cluster.status(each).figures().get("short_wait_millis") > 1000);
-    assertThat(lag).isLessThanOrEqualTo(Recovery.FRESH_MILLIS);
-  }
-
-  @Test
-  @KnownBug(
-      value = "no page recalls a result while fills are late, so waits that overlap stop progress",
-      failsWith = "[the lag of the changes]")
-  void onTheChangesWhoseFillsAreLateForTheLog() {
-    Notifier notifier = follow();
-    watchStock();
-    bazaar.delay(Role.MATCHER, Role.LOG, 500);
-
-    long lag = worstLagMillis(this::sell, notifier::progress);
-
-    assertThat(lag).as("the lag of the changes").isLessThanOrEqualTo(Recovery.FRESH_MILLIS);
   }
 
   private Notifier follow() {

@@ -88,12 +88,11 @@ final class Recalls {
     }
     dateIfUnseen(watch, view);
     // One that is still UNSEEN is in its first wait on its stream, and those must end.
-    if (!view.isShort()
-        || (hindsight.pressing().isPrompt() && !watch.has(DeliveryProtocol.UNSEEN))) {
+    if (!view.isShort() || (hindsight.isPrompt() && !watch.has(DeliveryProtocol.UNSEEN))) {
       Recall recall = begin(watch);
       loop.schedule(PATIENCE_MILLIS, () -> end(watch, recall));
       if (view.isShort()) {
-        ask(hindsight.pressing(), watch, recall, view);
+        ask(watch, recall, view);
       } else {
         recall.result = view.result();
       }
@@ -105,7 +104,7 @@ final class Recalls {
     if (watch.has(DeliveryProtocol.UNSEEN) && !view.isShort()) {
       watch.flags &= ~DeliveryProtocol.UNSEEN;
       if (view.lostAt() > watch.known && mayHaveWaited(view, watch.known)) {
-        ask(hindsight, watch, begin(watch), view);
+        ask(watch, begin(watch), view);
       }
     }
   }
@@ -123,8 +122,8 @@ final class Recalls {
     return recall;
   }
 
-  private void ask(Hindsight source, Request watch, Recall recall, SubscriptionView view) {
-    source.recall(
+  private void ask(Request watch, Recall recall, SubscriptionView view) {
+    hindsight.recall(
         new Retrospect(
             watch.subscription,
             watch.copy.engine.subscribeOf(watch.subscription),

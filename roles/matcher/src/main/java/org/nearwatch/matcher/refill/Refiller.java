@@ -20,7 +20,6 @@ import org.nearwatch.feed.Write;
 import org.nearwatch.matcher.refill.Needs.Urgency;
 import org.nearwatch.storage.Question;
 import org.nearwatch.storage.StoreClient;
-import org.nearwatch.storage.StoreProtocol;
 import org.nearwatch.storage.StoredMatch;
 
 /**
@@ -163,14 +162,9 @@ public final class Refiller {
     return wanting.stream().mapToLong(Needs::shortCount).sum() > MOST_WRITING;
   }
 
-  /** Watched results queue if more are due than the next call can ask for. */
-  StorePast.Strain strain() {
-    if (longestWaitMillis() < LATE_MILLIS && !hasBacklog()) {
-      return StorePast.Strain.NONE;
-    }
-    return wanting.stream().mapToLong(Needs::watchedShortDue).sum() > StoreProtocol.MAX_ITEMS
-        ? StorePast.Strain.WATCHED_QUEUE
-        : StorePast.Strain.LATE;
+  /** Whether some result has waited for its fill for over a second. */
+  public boolean isLate() {
+    return longestWaitMillis() >= LATE_MILLIS;
   }
 
   private long longestWaitMillis() {

@@ -8,8 +8,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Loop;
@@ -49,16 +49,7 @@ public final class StorePast implements Hindsight {
         StoreClient.Reply<List<Optional<PastAnswer>>> reply);
   }
 
-  /** How much of the store the fills need. Only they end a wait, so recalls give way to them. */
-  public enum Strain {
-    NONE,
-    /** Some are late, but those of watched results have their turns at once. */
-    LATE,
-    /** Some are late, and even those of watched results queue. */
-    WATCHED_QUEUE
-  }
-
-  private record Subject(long subscription, long from, long to, boolean isPressing) {}
+  private record Subject(long subscription, long from, long to) {}
 
   private record Asked(
       Retrospect question, long atMillis, List<Consumer<@Nullable DatedResult>> askers) {
@@ -72,7 +63,7 @@ public final class StorePast implements Hindsight {
 
   private final Loop loop;
   private final Store store;
-  private final Supplier<Strain> strain;
+  private final BooleanSupplier fillsAreLate;
   private final SequencedMap<Subject, Asked> queued = new LinkedHashMap<>();
 
   /** Those that the store has passed over, and those of them that it is being asked alone. */
@@ -82,47 +73,20 @@ public final class StorePast implements Hindsight {
   private int calls;
   private boolean isDown;
 
-  private final Hindsight pressing =
-      new Hindsight() {
-        @Override
-        public void recall(Retrospect question, Consumer<@Nullable DatedResult> done) {
-          enqueue(question, /* isPressing= */ true, done);
-        }
-
-        @Override
-        public boolean isPrompt() {
-          return mayAsk(/* isPressing= */ true) && queueMoves();
-        }
-      };
-
-  public StorePast(Loop loop, Store store, Supplier<Strain> strain) {
+  public StorePast(Loop loop, Store store, BooleanSupplier fillsAreLate) {
     this.loop = loop;
     this.store = store;
-    this.strain = strain;
+    this.fillsAreLate = fillsAreLate;
   }
 
   @Override
   public void recall(Retrospect question, Consumer<@Nullable DatedResult> done) {
-    enqueue(question, /* isPressing= */ false, done);
-  }
-
-  @Override
-  public Hindsight pressing() {
-    return pressing;
-  }
-
-  private void enqueue(
-      Retrospect question, boolean isPressing, Consumer<@Nullable DatedResult> done) {
-    if (!isPressing && !mayAsk()) {
-      loop.execute(() -> done.accept(null));
-      return;
-    }
     if (queued.isEmpty()) {
       loop.execute(this::advance);
     }
     queued
         .computeIfAbsent(
-            new Subject(question.subscription(), question.from(), question.to(), isPressing),
+            new Subject(question.subscription(), question.from(), question.to()),
             _ -> new Asked(question, loop.nowMillis(), new ArrayList<>(1)))
         .askers()
         .add(done);
@@ -130,28 +94,20 @@ public final class StorePast implements Hindsight {
 
   @Override
   public boolean isPrompt() {
-    return mayAsk() && queueMoves();
-  }
-
-  private boolean queueMoves() {
-    return queued.size() < MOST_QUEUED
+    return mayAsk()
+        && queued.size() < MOST_QUEUED
         && (queued.isEmpty()
             || loop.nowMillis() - queued.firstEntry().getValue().atMillis() < PROMPT_MILLIS);
   }
 
+  /** Only fills end a wait, so while they are late the store is left to them. */
   private boolean mayAsk() {
-    return mayAsk(/* isPressing= */ false);
-  }
-
-  private boolean mayAsk(boolean isPressing) {
-    return !isDown && (strain.get() == Strain.NONE || (isPressing && strain.get() == Strain.LATE));
+    return !isDown && !fillsAreLate.getAsBoolean();
   }
 
   private void advance() {
-    if (!mayAsk()) {
-      List<Subject> barred =
-          queued.keySet().stream().filter(each -> !mayAsk(each.isPressing())).toList();
-      barred.stream().map(queued::remove).toList().forEach(asked -> asked.answer(null));
+    while (!mayAsk() && !queued.isEmpty()) {
+      queued.pollFirstEntry().getValue().answer(null);
     }
     while (calls < MOST_CALLS && !queued.isEmpty()) {
       List<Asked> some = new ArrayList<>();

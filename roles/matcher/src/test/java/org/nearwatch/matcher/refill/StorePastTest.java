@@ -11,11 +11,9 @@ import org.junit.jupiter.api.Test;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
-import org.nearwatch.delivery.Hindsight;
 import org.nearwatch.engine.DatedResult;
 import org.nearwatch.engine.RankedMatch;
 import org.nearwatch.engine.Retrospect;
-import org.nearwatch.matcher.refill.StorePast.Strain;
 import org.nearwatch.storage.PastAnswer;
 import org.nearwatch.storage.PastQuestion;
 import org.nearwatch.storage.StoreClient;
@@ -47,12 +45,12 @@ class StorePastTest {
   private final SimWorld world = new SimWorld(1);
   private final List<Call> calls = new ArrayList<>();
   private final List<List<Long>> answers = new ArrayList<>();
-  private Strain strain = Strain.NONE;
+  private boolean fillsAreLate;
   private final StorePast past =
       new StorePast(
           world.node(new Address("matcher", 1)).boot().loop(),
           (questions, pace, reply) -> calls.add(new Call(questions, pace, reply)),
-          () -> strain);
+          () -> fillsAreLate);
 
   @Test
   void equalQuestionsShareAnAnswer() {
@@ -69,7 +67,7 @@ class StorePastTest {
     recall(10);
     calls.removeFirst().answer(Optional.of(PastAnswer.FORGOTTEN));
     var other = new RankedMatch(POST + 1, 0, POST + 1, /* waited= */ false, 0);
-    recall(past, new DatedResult(List.of(other), 0, /* isShort= */ false), 20);
+    recall(new DatedResult(List.of(other), 0, /* isShort= */ false), 20);
     calls.removeFirst().answer(FOUND);
 
     assertThat(answers).containsExactly(UNTOLD, UNTOLD);
@@ -95,27 +93,12 @@ class StorePastTest {
 
   @Test
   void theStoreIsLeftToFillsThatAreLate() {
-    strain = Strain.LATE;
+    fillsAreLate = true;
     recall(10);
 
     assertThat(past.isPrompt()).isFalse();
     assertThat(calls).isEmpty();
     assertThat(answers).containsExactly(UNTOLD);
-  }
-
-  @Test
-  void aPressingRecallGivesWayOnlyToFillsOfWatchedResults() {
-    strain = Strain.LATE;
-    assertThat(past.pressing().isPrompt()).isTrue();
-    recall(past.pressing(), SHORT, 10);
-    calls.removeFirst().answer(FOUND);
-
-    strain = Strain.WATCHED_QUEUE;
-    assertThat(past.pressing().isPrompt()).isFalse();
-    recall(past.pressing(), SHORT, 20);
-
-    assertThat(calls).isEmpty();
-    assertThat(answers).containsExactly(TOLD, UNTOLD);
   }
 
   @Test
@@ -146,14 +129,14 @@ class StorePastTest {
   }
 
   private void recall(long... positions) {
-    recall(past, SHORT, positions);
+    recall(SHORT, positions);
   }
 
-  private void recall(Hindsight source, DatedResult own, long... positions) {
+  private void recall(DatedResult own, long... positions) {
     var facts = SubscribeFacts.plain(1, /* existing= */ true, 1);
     byte[] subscribe = Records.subscribe(0, 0, 1, "lamp".getBytes(UTF_8), facts, new byte[4]);
     for (long to : positions) {
-      source.recall(
+      past.recall(
           new Retrospect(1, subscribe, 1, to, own),
           result ->
               answers.add(
