@@ -290,6 +290,7 @@ The rest is by subject: [the whole system](#the-whole-system),
 - [thirty-matchers-and-eight-machines](thirty-matchers-and-eight-machines.md): The new delivery at full size, with faults in a surge, and the aims that it misses. **Superseded** by [eight-machines-hold](eight-machines-hold.md), for the figures.
 - [cost-of-fixes-0.5](cost-of-fixes-0.5.md): What the fixes of 0.5.0 cost.
 - [cost-of-fill-and-restart-fixes-0.5](cost-of-fill-and-restart-fixes-0.5.md): What the fixes cost, with those of fills and restarts.
+- [cost-of-the-last-fixes-0.5](cost-of-the-last-fixes-0.5.md): What all the fixes of 0.5.0 cost, with the last ones.
 - [cost-of-later-fixes-0.5](cost-of-later-fixes-0.5.md): What the later fixes of 0.5.0 cost.
 
 ## Bugs, one by one

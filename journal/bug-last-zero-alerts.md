@@ -27,3 +27,5 @@ It costs those reads, and one alert for each respelled row of a column with few 
 
 **New rows then crowded out the proof,** as a tester showed with 300 of them at the top. Shuffling the sample mended that case alone. It still had one row for each number, the first, and counted new rows. To count only live ones did not help, as a real run showed: the load has put those by then.
 Now 50,000 cells are kept, and read until 256 numbers have shown a post that this load has not changed (`UnchangedListingsTest.newRowsDoNotHideThatOldOnesAreRespelled`). A file of mostly new rows can cost that many reads, once for each doubtful column. A larger file is still sampled, so one that is almost all new can alert for its few old rows.
+
+**Still open.** A tester of that fix loaded the same file again, and 18 old rows alerted: the new rows were live by then, and used up the 256. To count no such row would take any six respelled numbers among 50,000 for proof, so real edits such as `2.10` to `2.1` could be dropped. A needless alert is the lesser harm, so that was not built. (`norDoTheyOnceTheyAreLive` and `norDoTheyInALargeFile`, both expected to fail.)

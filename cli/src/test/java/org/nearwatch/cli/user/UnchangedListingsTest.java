@@ -126,6 +126,20 @@ class UnchangedListingsTest {
         .isEqualTo(added);
   }
 
+  @Test
+  @KnownBug(
+      value = "rows that were stored in the new way count against a column's having been respelled",
+      failsWith = "[alerts]")
+  void norDoTheyOnceTheyAreLive() throws Exception {
+    String heading = "id,lat,lon,text,rating\n";
+    String tuesday = heading + rated(200, 400, 200, true) + rated(0, 200, 200, true);
+    assertThat(alerts(heading + rated(0, 200, 200, false), tuesday)).hasSize(200);
+
+    assertThat(site.load(site.save(tuesday))).isZero();
+
+    assertThat(site.alerts.size()).as("alerts").isEqualTo(200);
+  }
+
   private static String rated(int from, int to, int numbers, boolean dropsZeroes) {
     var rows = new StringBuilder();
     for (int n = from; n < to; n++) {
