@@ -29,3 +29,10 @@ A group still cannot be rebuilt without one of its subscribes. These were weighe
 | Pass over it | A copy that is rebuilt after the record has come back would differ, and the two share one summary |
 | End it by a blind unsubscribe | A scar may only mean that the node with the sound copy is down, so a confirmed subscription would be lost for a passing fault |
 | A record that suspends it in all copies | Sound. It needs a state that is neither live nor ended, in snapshots, reads, streams and `/v1/changes`, and a way back |
+
+## Two ids with one hash (open)
+
+A tester of this fix withdrew a sound post whose id had the same FNV-1a hash as an unreadable one's, and both were removed. A readable post was never taken. The id is in the bad block, so the hash is all that is left of it, and no rule can tell the two apart.
+A keyed hash in the segments would stop crafted pairs, but it is a new format, and was not built. To refuse would bring back the bug above for every such post, so the fix stays. (`LastingDamageTest.oneIsNotTakenForAnotherWhoseIdHasTheSameHash`, expected to fail.)
+
+The simulation's check of the feed first let any blind remove pass. It now takes one only after a store's files were spoilt, and only with that post's own id or none.

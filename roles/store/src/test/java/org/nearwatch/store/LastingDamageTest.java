@@ -17,6 +17,7 @@ import org.nearwatch.core.plan.Extent;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Renewal;
+import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.Write;
 import org.nearwatch.storage.Pins;
 import org.nearwatch.storage.Stored;
@@ -190,6 +191,29 @@ class LastingDamageTest {
     rig.await("every post", () -> readablePosts() == rig.truth.live.size());
     rig.awaitWhole();
     rig.checkFiles();
+  }
+
+  @Test
+  @KnownBug(
+      value = "an unreadable post is known only by its id's hash, which has no key",
+      failsWith = "[posts that a withdrawal of the other id takes]")
+  void oneIsNotTakenForAnotherWhoseIdHasTheSameHash() throws IOException {
+    // A published collision of FNV-1a.
+    byte[] body = new WireWriter().u8(Records.BODY_HAS_ID).string("8yn0iYCKYHlIj4-BwPqk").toBytes();
+    byte[] other = "GReLUrM4wMqfg9yzV3KQ".getBytes(UTF_8);
+    SimDisk disk = new SimDisk();
+    try (ShardDraft draft = new ShardDraft(0, disk, new StoreSizes(1 << 20, 1 << 20, 0), 0)) {
+      draft.add(1, Records.post(0, 0, "red".getBytes(UTF_8), Arrays.copyOf(body, 600)));
+      draft.save(1, 0);
+      disk.flipBit(draft.contents().files().getLast().name(), 0, 0);
+    }
+    Contents contents =
+        Contents.open(0, ShardCheckpoint.load(0, disk, Shelf.checkpointName(0)).image(), disk);
+    contents.standInFor(position -> position == 1);
+
+    assertThat(contents.lookUpToEdit(other))
+        .as("posts that a withdrawal of the other id takes")
+        .isEmpty();
   }
 
   @Test

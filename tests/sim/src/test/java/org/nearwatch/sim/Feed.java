@@ -15,6 +15,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.Stream;
 import org.nearwatch.core.cluster.Remnant;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.PlanChange;
@@ -164,6 +165,15 @@ final class Feed {
     }
   }
 
+  private Stream<byte[]> recordsToRemoveBy(Listing post) {
+    return cluster.hasSpoiltStoreFiles
+        ? Stream.of(
+            post.record,
+            StandIn.of(Records.id(post.record, 0, post.record.length)),
+            StandIn.of(new byte[0]))
+        : Stream.of(post.record);
+  }
+
   private void removed(long position, byte[] record) {
     Listing post = postsByPosition.get(Removal.post(record, 0));
     Removal.Reason reason = Removal.reason(record, 0);
@@ -171,8 +181,8 @@ final class Feed {
     POSTS_COME_AND_GO.require(
         post != null
             && post.isLiveAt(position)
-            && (Arrays.equals(record, Removal.of(post.position, post.record, reason))
-                || (cluster.hasSpoiltStoreFiles && StandIn.isBlindRemove(record, 0))),
+            && recordsToRemoveBy(post)
+                .anyMatch(each -> Arrays.equals(record, Removal.of(post.position, each, reason))),
         () -> "the remove at " + position + " is of no live post");
     POSTS_COME_AND_GO.require(
         reason != Removal.Reason.EXPIRED
