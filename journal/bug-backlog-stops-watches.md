@@ -30,6 +30,6 @@ Those recalls are as few as the watched waits, and the fills of those already go
 
 A whole run of the tests then failed `TwoMachinesIT` and `StoreFaultsIT`: resumes repeated unchanged results, 6 of 1,550 and 2 of 7,763. Three more runs of the first, which printed each repeat, failed once. There, the results had been rebuilt about 3,400 positions before the `progress` that their reader resumed from, so they had evidently still waited at it.
 
-The fix let `progress` pass results that wait while fills are late. A resume from there needs the store's past to tell that nothing has changed, and that recall still gave way to late fills. So a [rare wrong signal](bug-first-delta-after-rebuild.md) became a common one, in exchange for a delay. Three runs without the fix passed.
+The fix let `progress` pass results that wait while fills are late. A resume from there needs the store's past to tell that nothing has changed, and that recall still gave way to late fills. So a [rare wrong signal](bug-first-delta-after-rebuild.md) became a common one, in exchange for a delay. Without the fix, nine runs of the first passed, and three of the second.
 
 Making that recall pressing too would mend most cases, but not a store that goes down in between. It was not tried. The checker was left as it is.

@@ -8,6 +8,6 @@
 
 **Fix.** Without a bound it goes by the node's clock, as it did before any host was heard.
 
-**Test.** `ExpiredPostsTest.aNodeThatHearsTooFewHostsForABoundStillPresumesTheTime`.
+**Test.** `ExpiredPostsTest.aNodeThatHearsTooFewHostsForABoundStillPresumesTheTime`, which fails without the fix. The tester's case holds on real processes.
 
 **Cost.** Such results, and fills that name such posts, wait until enough hosts are up for a sweep.

@@ -27,3 +27,5 @@ each first in turn. That cost an election in 13 of 15 tries before, and in none 
 
 **Cost.** If a leader cannot be heard by its only follower, that follower's pre-vote now waits 1.5 s instead of 300 ms. No election
 could be won meanwhile, since it needs the leader's vote to arrive.
+
+`TwoMachinesReturnIT`, which had [always failed on two cores](bug-spellings-swamp-the-store.md), then passed there twice in two runs. Their random tags were not the worst one, so this fix may not be the reason.
