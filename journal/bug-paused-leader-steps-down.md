@@ -29,3 +29,5 @@ each first in turn. That cost an election in 13 of 15 tries before, and in none 
 could be won meanwhile, since it needs the leader's vote to arrive.
 
 `TwoMachinesReturnIT`, which had [always failed on two cores](bug-spellings-swamp-the-store.md), then passed there twice in two runs. Their random tags were not the worst one, so this fix may not be the reason.
+
+**The first of those tests was flaky.** In a warm JVM it could stop the leader's timer 40 ms after the election, before that timer's first look, which is what keeps Ratis busy. That happened in 49 of 208 starts. A running timer looks within 150 ms, and Ratis not before 300 ms. The test now waits for that look.

@@ -55,6 +55,7 @@ class ElectionsTest {
     try (RealLog log = new RealLog(root)) {
       int leader = startWithMeekFollowers(log);
       Innards innards = new Innards(log.host(leader));
+      log.await("its timer's first look", innards::hasNoticedItsLead);
       innards.endOwnTimer();
       log.stop((leader + 1) % 3, (leader + 2) % 3);
 

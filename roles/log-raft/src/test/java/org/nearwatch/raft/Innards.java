@@ -121,6 +121,13 @@ final class Innards {
     elections.stop();
   }
 
+  /** Whether its own timer has run since it took the lead. */
+  boolean hasNoticedItsLead() {
+    synchronized (division) {
+      return RatisInternals.get(elections, "ledTerm").equals(run.term());
+    }
+  }
+
   /**
    * Has a leader's followers silent for so long, and a peer then ask for its pre-vote. Says whether
    * it still leads. The followers are silenced first, and no timer can act meanwhile.
