@@ -13,7 +13,7 @@ public final class FormatLevel {
   public static final int FIRST = 1;
 
   /** The highest that this release knows. */
-  private static final int NEWEST = 2;
+  private static final int NEWEST = 3;
 
   private final int newest;
   private final IntPredicate mark;
