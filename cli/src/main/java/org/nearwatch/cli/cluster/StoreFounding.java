@@ -192,7 +192,7 @@ final class StoreFounding {
 
   private void addPost(long position, byte[] old) throws IOException {
     resplitter.read(old);
-    byte[] words = amendments.ofPost(position, resplitter.allWords());
+    byte[] words = amendments.ofPost(position, resplitter.allWords(origin.plan().level()));
     long expiry =
         firstExpiryMillis == PostFacts.NEVER
             ? PostFacts.NEVER

@@ -24,13 +24,18 @@ final class TodaysWords implements Rewording {
   /** A store is made in a restore, so its first posts lie before a leap. */
   private final long lastLeap;
 
-  private TodaysWords(long lastLeap) {
+  private final int level;
+
+  private TodaysWords(long lastLeap, int level) {
+    this.level = level;
     this.lastLeap = lastLeap;
   }
 
   /** An earlier level is left alone, since 0.4.0 may restore the other machines. */
   static Rewording of(Plan plan) {
-    return plan.level() < Records.RESPELL_LEVEL ? NONE : new TodaysWords(plan.losses().leaptTo());
+    return plan.level() < Records.RESPELL_LEVEL
+        ? NONE
+        : new TodaysWords(plan.losses().leaptTo(), plan.level());
   }
 
   @Override
@@ -65,7 +70,7 @@ final class TodaysWords implements Rewording {
       return old;
     }
     resplitter.read(old);
-    byte[] today = resplitter.allWords();
+    byte[] today = resplitter.allWords(level);
     return Arrays.equals(today, words) ? old : resplitter.record(today, PostFacts.of(old, 0));
   }
 }

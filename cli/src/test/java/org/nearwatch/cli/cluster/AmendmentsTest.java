@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Respelling;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.words.Spellings;
 import org.nearwatch.words.Words;
@@ -58,7 +59,9 @@ class AmendmentsTest {
   private boolean finds(long subscription, String spelling, long post) {
     var text = new Words();
     text.addField("Red E-Bike 36V");
-    byte[] words = amendments.ofPost(post, requireNonNull(new Spellings().ofPost(text)));
+    byte[] words =
+        amendments.ofPost(
+            post, requireNonNull(new Spellings().ofPost(text, Respelling.HOLD_LEVEL)));
     byte[] stored = Records.subscribe(0, 0, 1, "old".getBytes(UTF_8), new byte[0]);
     var batch = new RecordBatch();
     batch.add(subscription, amendments.ofSubscribe(subscription, stored, spelling.getBytes(UTF_8)));

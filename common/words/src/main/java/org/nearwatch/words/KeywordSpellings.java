@@ -15,7 +15,8 @@ import org.nearwatch.core.record.Respelling;
  * Collects the spellings in which a subscription's keywords are stored: each one's {@link
  * PlainSpelling}, with each joint open and closed up, each letter between two numbers on and off
  * the second, and each number with either decimal mark. A keyword gets all of them or is refused,
- * but for those inside its codes. Reusable, and confined to one thread.
+ * but for those that leave out its apostrophes, and those inside its codes. Reusable, and confined
+ * to one thread.
  */
 public final class KeywordSpellings {
   /** A record has room for so many of each keyword. */
@@ -53,6 +54,7 @@ public final class KeywordSpellings {
 
   /** Adds a keyword and returns null, or returns the rule that it breaks, to follow "must be". */
   public @Nullable String add(String keyword) {
+    words.joinApostrophes(true);
     List<Reading> readings = readingsOf(keyword);
     if (readings.isEmpty()) {
       return "at least one word";
@@ -67,6 +69,11 @@ public final class KeywordSpellings {
         return "at most " + Respelling.REACH + " characters once ligatures are spelled out";
       }
       addSpellings(reading);
+    }
+    if (spellings.size() > MOST) {
+      words.joinApostrophes(false);
+      spellings.clear();
+      readingsOf(keyword).forEach(this::addSpellings);
     }
     if (spellings.size() <= MOST) {
       addSigns(keyword);

@@ -27,10 +27,16 @@ final class LetterSlots {
   /** "L 2,5m" is also "l2 5 m", as its keyword may be stored, but "5 m" must not be found there. */
   private static final int BAR_DECIMALS = 16;
 
+  /** Alone after a number, these are units or a times sign. Any other letter is a model's. */
+  private static final String UNITS = "ghklmvwx";
+
   /** The slots of the last word, with a space after each. */
   final Buffer out = new Buffer();
 
   boolean hadNumber;
+
+  /** Whether the cluster's format level lets a slot end in a {@link Respelling#HOLD}. */
+  boolean mayHold;
 
   /** The word with ASCII digits, one of each set of look-alike letters, and no gap. */
   private final Buffer plain = new Buffer();
@@ -148,8 +154,22 @@ final class LetterSlots {
         out.add(plain.bytes[at]);
       }
     }
+    if (mayHold && isBeforeModelLetter()) {
+      out.add(Respelling.HOLD);
+    }
     out.add(Respelling.OR);
     out.length = isRepeat(start) ? start : out.length;
+  }
+
+  /** True of the number in "6s" and "S10e", but not in "50m" or "2.0T". */
+  private boolean isBeforeModelLetter() {
+    byte[] word = plain.bytes;
+    boolean isModel =
+        end == plain.length - 1 && Words.isLetter(word[end]) && UNITS.indexOf(word[end]) < 0;
+    for (int at = number; isModel && at < end; at++) {
+      isModel = Words.isDigit(word[at]);
+    }
+    return isModel;
   }
 
   private void addGap(boolean isBarred) {

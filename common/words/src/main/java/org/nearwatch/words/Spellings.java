@@ -8,8 +8,8 @@ import org.nearwatch.core.record.Respelling;
  * thread.
  *
  * <p>A post keeps its words as typed, which the keywords stored by earlier versions need. After
- * them come any {@link OtherReadings}, and then its {@link Respelling}: the hyphens that may be
- * left out, and the {@link LetterSlots} of the words that read otherwise.
+ * them come any {@link OtherReadings}, and then its {@link Respelling}: the hyphens and apostrophes
+ * that may be left out, and the {@link LetterSlots} of the words that read otherwise.
  */
 public final class Spellings {
   private final Buffer out = new Buffer();
@@ -24,11 +24,12 @@ public final class Spellings {
     return PlainSpelling.of(Words.of(text)).contains(",");
   }
 
-  /** The words to store for a post, or null if they are the words as typed. */
-  public byte @Nullable [] ofPost(Words post) {
+  /** The words to store for a post at a format level, or null if they are the words as typed. */
+  public byte @Nullable [] ofPost(Words post, int level) {
     if (!post.hasOtherReadings() && post.isPlain()) {
       return null;
     }
+    slots.mayHold = level >= Respelling.HOLD_LEVEL;
     out.length = 0;
     entries.length = 0;
     step = 0;

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,8 @@ public final class Words {
   /** A call of ICU costs about as much as so many more characters in it, so they join two. */
   private static final int ASCII_IN_A_STRETCH = 8;
 
+  private static final Set<String> SHORT_VERBS = Set.of("d", "ll", "re");
+
   private static final byte[] LOWER = new byte[0x80];
 
   static {
@@ -41,6 +44,9 @@ public final class Words {
   private int[] joints = new int[8];
 
   private int jointCount;
+
+  /** Whether the gap in "Levi's" is one of them. */
+  private boolean joinsApostrophes = true;
 
   /** By their indexes, the joints that are the space after the "x" of "2m x 4m". */
   private final BitSet timesSigns = new BitSet();
@@ -72,6 +78,12 @@ public final class Words {
   /** Whether {@link #asEarlierReleasesMight} could give other words for the fields added here. */
   public boolean mightHaveDiffered() {
     return unicode != null && unicode.dependedOnIcuState;
+  }
+
+  /** Says whether an apostrophe may be left out of the fields that follow. */
+  void joinApostrophes(boolean joins) {
+    joinsApostrophes = joins;
+    others().fields.joinsApostrophes = joins;
   }
 
   /** Forgets all fields. */
@@ -299,7 +311,7 @@ public final class Words {
       }
       System.arraycopy(text, at, words, length, end - at);
       length += end - at;
-      if (end + 1 < limit && (text[end] == '-' || end == at + 1) && isJoint(text, at, end)) {
+      if (end + 1 < limit && isJoint(text, at, end, limit)) {
         timesSigns.set(
             jointCount,
             end == at + 1 && text[at] == 'x' && Sizes.isBetweenLengths(text, at, limit));
@@ -311,22 +323,25 @@ public final class Words {
   }
 
   /**
-   * A hyphen between letters, or what stands between a model's letter and its number. A space does
-   * not count where the letter may be a word, an ending or a times sign: "a 4", "men's 10", "2 x
-   * 4".
+   * A hyphen or an apostrophe between letters, or what stands between a model's letter and its
+   * number. A space does not count where the letter may be a word, an ending or a times sign: "a
+   * 4", "men's 10", "2 x 4".
    */
-  private static boolean isJoint(byte[] text, int start, int end) {
+  private boolean isJoint(byte[] text, int start, int end, int limit) {
+    if (text[end] == ' ' && end > start + 1) {
+      return false;
+    }
     byte last = text[end - 1];
     byte next = text[end + 1];
     if (!Buffer.isDigitAt(text, end + 1)) {
-      return text[end] == '-'
+      return (text[end] == '-'
+              || (joinsApostrophes
+                  && isApostrophe(text[end])
+                  && !isShortVerb(text, end + 1, limit)))
           && (isLetter(last) || (last < 0 && !Buffer.isDigitAt(text, end - 1)))
           && (isLetter(next) || next < 0);
     }
-    boolean isEnding =
-        start > 1
-            && (text[start - 1] == '\'' || text[start - 1] == '`')
-            && isWordByte(text[start - 2]);
+    boolean isEnding = start > 1 && isApostrophe(text[start - 1]) && isWordByte(text[start - 2]);
     if (end > start + 1 || !isLetter(last) || isEnding) {
       return false;
     }
@@ -334,6 +349,16 @@ public final class Words {
         || (text[end] == ' '
             && "aeiouy".indexOf(last) < 0
             && !(last == 'x' && followsNumber(text, start)));
+  }
+
+  private static boolean isApostrophe(byte b) {
+    return b == '\'' || b == '`';
+  }
+
+  /** Joined, "we'll", "she'd" and "we're" would be other words. */
+  private static boolean isShortVerb(byte[] text, int start, int limit) {
+    int length = runEnd(text, start, limit) - start;
+    return length <= 2 && SHORT_VERBS.contains(new String(text, start, length, UTF_8));
   }
 
   /** A stored "x5" has always found "٢٠١٩,X 5", so other digits count only before a space. */

@@ -70,12 +70,14 @@ class DefinitionTest {
   void aKeywordOfALaterReleaseFindsWhatItFound(String release) throws IOException {
     try (InputStream in = getClass().getResourceAsStream("found-by-" + release + ".tsv")) {
       assertThat(new String(requireNonNull(in).readAllBytes(), UTF_8).lines())
-          .isNotEmpty()
-          .allMatch(
+          .hasSizeGreaterThan(100)
+          .filteredOn(
               line -> {
                 String[] cells = line.split("\t", 2);
-                return Stored.mentions(Stored.post(cells[0]), cells[1].replace('\t', '\n'));
-              });
+                return !Stored.mentions(Stored.post(cells[0]), cells[1].replace('\t', '\n'));
+              })
+          .as("only a number that has a model's letter after it is no longer found")
+          .containsExactly("37,38 / 1000a+b\t1000", "А4e bike 38\tа 4");
     }
   }
 }

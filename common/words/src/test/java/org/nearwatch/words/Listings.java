@@ -26,6 +26,8 @@ final class Listings {
       ¾ violin|3/4 violin|violin|½ violin|1½|1 1/2|1 ½|¾
       50 m²|50m2|50㎡|50 m|50m³|m²|50 m 2|10²|102|CO₂|co2
       H&M|H & M|h &m|h m|AT&T|at & t|h|Black & Decker|black&decker
+      iPhone 6s|iphone 6|iPhone6S|6 s|6|S10e|s10|S 10e|320d|50m|50|2.0T|2.0
+      Levi's|levis|Levi’s|levi|levi s|O'Neill|oneill|she'd|shed|we'll|well
       C++|c|C#|c++17|c + +|a+b|17
       Café|cafe|CAFÉ|l'hôtel|hotel|Straße|strasse|велосипед|ВЕЛОСИПЕД|мой|мои
       """

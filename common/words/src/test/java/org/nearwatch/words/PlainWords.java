@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * What {@code docs/words.md} says, for scripts with spaces, done the slow way: every reading of the
  * whole post is compared with every reading of the keyword. It has no caps, and uses nothing of the
  * package that it checks. A reading is words between spaces, and no keyword begins at a word that
- * starts with "!".
+ * starts with "!", or ends at one that ends with "^".
  */
 final class PlainWords {
   private static final String RUN = "(?:[\\p{L}\\d]|(?<=\\d)[.,](?=\\d))++";
@@ -37,7 +37,8 @@ final class PlainWords {
   static boolean finds(String keyword, String text) {
     Set<String> wanted = new HashSet<>();
     for (String one : withInitials(fold(spellSigns(keyword)))) {
-      readings(one).forEach(reading -> wanted.addAll(spellings(reading.replace("!", ""), one)));
+      readings(one)
+          .forEach(reading -> wanted.addAll(spellings(reading.replaceAll("[!^]", ""), one)));
     }
     Set<String> texts = withInitials(fold(spellSigns(text)));
     texts.add(fold(text));
@@ -51,10 +52,13 @@ final class PlainWords {
   }
 
   private static boolean holds(String reading, String words) {
-    String all = reading.replace('!', ' ').replaceAll(" +", " ");
+    String all = reading.replaceAll("[!^]", " ").replaceAll(" +", " ");
+    int more = words.strip().split(" ").length - 1;
     String[] marked = reading.strip().split(" ", -1);
     for (int at = 0, word = 0; word < marked.length; at = all.indexOf(' ', at + 1), word++) {
-      if (!marked[word].startsWith("!") && all.startsWith(words, at)) {
+      if (!marked[word].startsWith("!")
+          && all.startsWith(words, at)
+          && !marked[word + more].endsWith("^")) {
         return true;
       }
     }
@@ -111,7 +115,10 @@ final class PlainWords {
   }
 
   private static boolean isHyphen(String before, String gap, String after) {
-    return gap.equals("-") && before.matches(".*\\p{L}") && after.matches("\\p{L}.*");
+    boolean isApostrophe = gap.equals("'") && !after.matches("(?:d|ll|re)(?![\\p{L}\\d]).*");
+    return (gap.equals("-") || isApostrophe)
+        && before.matches(".*\\p{L}")
+        && after.matches("\\p{L}.*");
   }
 
   private static boolean isModelGap(String before, String gap, String after) {
@@ -140,7 +147,8 @@ final class PlainWords {
       for (int i = 0; i < pieces.size(); i++) {
         String next = i + 1 < pieces.size() ? pieces.get(i + 1) : "";
         if (pieces.get(i).matches("\\d.*") || next.isEmpty()) {
-          readings = extend(readings, List.of(number(pieces.get(i), next, false) + " "));
+          String hold = hold(pieces.get(i), String.join("", pieces.subList(i + 1, pieces.size())));
+          readings = extend(readings, List.of(number(pieces.get(i), next, false) + hold + " "));
           continue;
         }
         String letters = pieces.get(i++);
@@ -148,13 +156,18 @@ final class PlainWords {
         String after = rest.isEmpty() ? reading.substring(word.end()).strip() : rest;
         String before = hadGap ? "" : reading.substring(0, word.start());
         var both = new LettersAndNumber(letters, next, rest, after);
-        readings =
-            extend(
-                readings,
-                i > 1 && !letters.contains("~") ? both.inside() : both.first(before, isTimes));
+        List<String> ways =
+            i > 1 && !letters.contains("~") ? both.inside() : both.first(before, isTimes);
+        String hold = hold(next, rest);
+        readings = extend(readings, ways.stream().map(way -> way.strip() + hold + " ").toList());
       }
     }
     return readings;
+  }
+
+  /** A letter that ends a word and is no unit stays on a whole number. */
+  private static String hold(String number, String rest) {
+    return number.matches("\\d+") && rest.matches("[a-z&&[^ghklmvwx]](?:[-~].*)?") ? "^" : "";
   }
 
   /** After them come the {@code rest} of their word, or if there is none, the words after it. */

@@ -15,6 +15,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
 import net.jqwik.api.Tuple;
 import net.jqwik.api.constraints.IntRange;
+import org.nearwatch.core.record.Respelling;
 import org.nearwatch.words.released.ReleasedWords;
 
 class SpellingsPropertiesTest {
@@ -82,7 +83,8 @@ class SpellingsPropertiesTest {
     if (Stored.refusal(typed) == null) {
       assertThat(Stored.keywords(typed).lines()).first().isEqualTo(plain);
     }
-    String post = Stored.post(typed);
+    String post = Stored.postAt(Respelling.HOLD_LEVEL - 1, typed);
+    assertThat(Stored.post(typed).replace("~", "")).isEqualTo(post);
     List<String> words = plain.isEmpty() ? List.of() : List.of(plain.split(" "));
     String asTyped = Words.of(typed);
     List<Integer> sides =

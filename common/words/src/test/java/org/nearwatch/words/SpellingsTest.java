@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.nearwatch.core.record.Respelling;
 
 class SpellingsTest {
   @ParameterizedTest
@@ -18,6 +19,15 @@ class SpellingsTest {
       quoteCharacter = '~',
       textBlock =
           """
+          iphone 6s     | iPhone6S, 32GB
+          iphone 6 s    | iPhone 6s
+          iphone 6      | iPhone 6 16GB
+          akku 36       | Akku 36V
+          levis         | Levi’s 501
+          levi's        | Levis 501
+          mens bike     | Men's bike
+          loreal        | L'Oréal
+          men's levi's t-shirt v-neck x-large | Men's Levi's Tshirt Vneck X-Large
           pixel         | Pixel8 in its box
           pixel 8       | Pixel8 in its box
           pixel8        | Pixel 8, black
@@ -130,6 +140,13 @@ class SpellingsTest {
       quoteCharacter = '~',
       textBlock =
           """
+          iphone 6    | iPhone 6s
+          iphone 6    | iPhone6S, 32GB
+          6           | Pixel 6a
+          galaxy s10  | Galaxy S 10e
+          s10         | Galaxy-S10e
+          mens bike   | Women's bike
+          shed        | she'd sell it
           pixel 8     | Pixel7 80 euros
           gtx166      | GTX1660
           5 l         | Kettle 1,5l
@@ -212,7 +229,7 @@ class SpellingsTest {
     for (int n = 0; text.length() < 15_000; n++) {
       text.append(" ab-cd-a%db%d".formatted(n % 9, n));
     }
-    byte[] stored = new Spellings().ofPost(Stored.words(text.toString()));
+    byte[] stored = new Spellings().ofPost(Stored.words(text.toString()), Respelling.HOLD_LEVEL);
     assertThat(Stored.mentions(new String(stored, UTF_8), Stored.keywords("r16 runflat"))).isTrue();
   }
 
@@ -226,7 +243,7 @@ class SpellingsTest {
 
   private static List<String> missedInAListOfTyres(int length) {
     String text = tyres(length);
-    byte[] stored = new Spellings().ofPost(Stored.words(text));
+    byte[] stored = new Spellings().ofPost(Stored.words(text), Respelling.HOLD_LEVEL);
     assertThat(stored).hasSizeLessThanOrEqualTo(448 << 10);
     String post = new String(stored, UTF_8);
     return Stream.of(
@@ -323,7 +340,7 @@ class SpellingsTest {
       text.append("ab-cd-a%db%d ".formatted(n % 9, n));
     }
     text.append("oo ".repeat(9)).append("64GB as new and never used at all");
-    byte[] stored = new Spellings().ofPost(Stored.words(text.toString()));
+    byte[] stored = new Spellings().ofPost(Stored.words(text.toString()), Respelling.HOLD_LEVEL);
     String keyword = Stored.keywords("64 gb as new and never used at all");
     assertThat(Stored.mentions(new String(stored, UTF_8), keyword)).isTrue();
   }
@@ -361,7 +378,8 @@ class SpellingsTest {
         .isEqualTo(
             "e bike 36v kinder s21 2m x 4m\n26 inch\nhi fi\n"
                 + "1- 1= 36 v 2= s21|-s_21 1= 2 m 1: !x4|x_4 m 5- /");
-    assertThat(new Spellings().ofPost(Stored.words("Sofa, 3 seats, 2,5 m"))).isNull();
+    assertThat(new Spellings().ofPost(Stored.words("Sofa, 3 seats, 2,5 m"), Respelling.HOLD_LEVEL))
+        .isNull();
   }
 
   @Test
@@ -380,7 +398,7 @@ class SpellingsTest {
         text.append("chain-of-%c%cparts-".formatted(one, other));
       }
     }
-    byte[] stored = new Spellings().ofPost(Stored.words(text.toString()));
+    byte[] stored = new Spellings().ofPost(Stored.words(text.toString()), Respelling.HOLD_LEVEL);
     assertThat(Stored.mentions(new String(stored, UTF_8), "chain ofmmparts chain")).isTrue();
     assertThat(Stored.mentions(new String(stored, UTF_8), "chain ofmmpartschain")).isTrue();
   }

@@ -12,6 +12,7 @@ import org.nearwatch.core.record.IndexTerms;
 import org.nearwatch.core.record.PostWords;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Respelling;
 import org.nearwatch.core.record.SameLetters;
 
 /** The words that a gateway stores, and the comparison that a matcher makes of them. */
@@ -19,8 +20,12 @@ final class Stored {
   private Stored() {}
 
   static String post(String... fields) {
+    return postAt(Respelling.HOLD_LEVEL, fields);
+  }
+
+  static String postAt(int level, String... fields) {
     Words words = words(fields);
-    byte[] respelled = new Spellings().ofPost(words);
+    byte[] respelled = new Spellings().ofPost(words, level);
     return respelled == null ? words.toString() : new String(respelled, UTF_8);
   }
 

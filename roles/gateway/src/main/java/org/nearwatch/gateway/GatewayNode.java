@@ -116,7 +116,7 @@ public final class GatewayNode implements Node {
   private volatile @Nullable Seal seal;
   private volatile boolean logIsBehind;
   private volatile @Nullable Problem whileUninformed;
-  private volatile Keeping.Store keeps = Keeping.Store.UNDECIDED;
+  private volatile Keeping keeps = Keeping.UNDECIDED;
 
   /** Starts a gateway whose reads and watches may fill part of this process's heap. */
   public GatewayNode(Env env, ClusterSpec cluster, NodeSpec self) {
@@ -184,7 +184,7 @@ public final class GatewayNode implements Node {
 
   /** Safe on any thread. */
   public Keeping keeping() {
-    return new Keeping(keeps);
+    return keeps;
   }
 
   /** The time of day, even if this machine's clock is wrong. Safe on any thread. */
@@ -648,7 +648,8 @@ public final class GatewayNode implements Node {
     }
     store.onPlan(plan);
     if (!plan.lanes().isEmpty()) {
-      keeps = plan.hasStore() ? Keeping.Store.PRESENT : Keeping.Store.ABSENT;
+      keeps =
+          new Keeping(plan.hasStore() ? Keeping.Store.PRESENT : Keeping.Store.ABSENT, plan.level());
     }
     eventTimes.follow(plan, loop.wallMillis());
     delivery.follow(plan);

@@ -1,9 +1,16 @@
 package org.nearwatch.gateway;
 
-/** Whether the cluster keeps its live posts, as far as a gateway knows. */
-public record Keeping(Store store) {
-  public static final Keeping NO_STORE = new Keeping(Store.ABSENT);
-  public static final Keeping STORE = new Keeping(Store.PRESENT);
+import org.nearwatch.core.wire.FormatLevel;
+
+/**
+ * Whether the cluster keeps its live posts, and at which format level, as far as a gateway knows.
+ */
+public record Keeping(Store store, int level) {
+  private static final int NEWEST = FormatLevel.ofThisRelease().newest();
+
+  public static final Keeping NO_STORE = new Keeping(Store.ABSENT, NEWEST);
+  public static final Keeping STORE = new Keeping(Store.PRESENT, NEWEST);
+  static final Keeping UNDECIDED = new Keeping(Store.UNDECIDED, FormatLevel.FIRST);
 
   /** The first plan decides. */
   public enum Store {

@@ -93,6 +93,8 @@ final class KeywordScan {
       byte b = post.data[at];
       if (b == Respelling.BAR) {
         state &= ~begins;
+      } else if (b == Respelling.HOLD) {
+        state &= ~whole;
       } else if (b != Respelling.GAP) {
         state = step(state, b);
       } else if ((state & whole) == 0) {

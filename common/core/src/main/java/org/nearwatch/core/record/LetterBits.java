@@ -30,6 +30,9 @@ final class LetterBits {
 
   private static final int SLOT_STARTS = WAYS * ROWS_OF_A_WAY;
 
+  /** The starts of slots, and the end of the last, but for those after a hold. */
+  private static final int SLOT_ENDS = SLOT_STARTS + 1;
+
   private final Respelling post;
 
   /** For each byte, the row of the letters that equal it, or 0 if there are none. */
@@ -52,7 +55,7 @@ final class LetterBits {
   void layOut() {
     int letters = post.starts[post.slots];
     Arrays.fill(rowOfByte, (short) 0);
-    short rows = SLOT_STARTS + 1;
+    short rows = SLOT_ENDS + 1;
     for (int letter = 0; letter < letters; letter++) {
       if (rowOfByte[post.letters[letter] & 0xff] == 0) {
         rowOfByte[post.letters[letter] & 0xff] = rows++;
@@ -70,13 +73,15 @@ final class LetterBits {
     for (int slot = 0; slot < post.slots; slot++) {
       addSlot(slot);
     }
-    set(SLOT_STARTS, letters);
   }
 
   private void addSlot(int slot) {
     int first = post.starts[slot];
     byte cut = post.cuts[first];
     set(SLOT_STARTS, first);
+    if (post.data[post.tos[slot] - 1] != Respelling.HOLD) {
+      set(SLOT_ENDS, post.starts[slot + 1]);
+    }
     if (post.typedWords[slot] >= 0 && cut == Respelling.CUT_AT_JOINT) {
       set(NOTHING, first);
     }
@@ -151,7 +156,7 @@ final class LetterBits {
     for (int i = 0; i < length && state != 0; i++) {
       state &= from(letterRows[i], first + i) & from(beforeRows[i], first + i);
     }
-    return (state & (from(SLOT_STARTS, first + length) | from(GAP, first + length))) != 0;
+    return (state & (from(SLOT_ENDS, first + length) | gapsInSlots(0, first + length))) != 0;
   }
 
   private boolean fitsAnyWay(int first, int length) {
@@ -167,11 +172,15 @@ final class LetterBits {
         any |= states[way];
       }
     }
-    long ends = any & from(SLOT_STARTS, first + length);
+    long ends = any & from(SLOT_ENDS, first + length);
     for (int way = 0; way < WAYS; way++) {
-      ends |= states[way] & from(way * ROWS_OF_A_WAY + GAP, first + length);
+      ends |= states[way] & gapsInSlots(way, first + length);
     }
     return ends != 0;
+  }
+
+  private long gapsInSlots(int way, int letter) {
+    return from(way * ROWS_OF_A_WAY + GAP, letter) & ~from(SLOT_STARTS, letter);
   }
 
   private void set(int row, int letter) {

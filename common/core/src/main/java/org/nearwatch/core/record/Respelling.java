@@ -39,6 +39,12 @@ public final class Respelling {
   /** No keyword begins at the word that follows, though a phrase may go through it. */
   public static final byte BAR = '!';
 
+  /** Ends every way of a slot at which no keyword ends, as the "6" of "6s". */
+  public static final byte HOLD = '~';
+
+  /** The format level from which a post may have a {@link #HOLD}. */
+  public static final int HOLD_LEVEL = 3;
+
   /** No keyword has more characters. */
   public static final int REACH = 128;
 
@@ -95,7 +101,7 @@ public final class Respelling {
 
   /** Whether a byte of a keyword or a way is the same in every spelling. Digits count. */
   static boolean isLetter(byte b) {
-    return !(b == Terms.WORD_GAP || b == ',' || b == GAP || b == BAR || b == JOINS);
+    return !(b == Terms.WORD_GAP || b == ',' || b == GAP || b == BAR || b == JOINS || b == HOLD);
   }
 
   /** Takes the words of a post that has the field. Whatever that holds, it does not throw. */
@@ -227,14 +233,19 @@ public final class Respelling {
     return slot < slots && (typedWords[slot] < 0 || cuts[starts[slot]] == CUT_AT_JOINT);
   }
 
-  /** Gives the words in the respelled slots, but for those that are on the word before. */
+  /**
+   * Gives the words in the respelled slots, but for those that are on the word before.
+   *
+   * @param barredToo also those that only a phrase can have, for a {@link #BAR} or a {@link #HOLD}
+   */
   void forEachRespelled(boolean barredToo, TermFinder.Spans words) {
     for (int slot = 0; slot < slots; slot++) {
       for (int start = froms[slot], at = start; typedWords[slot] < 0 && at <= tos[slot]; at++) {
         if (at == tos[slot] || data[at] == GAP || data[at] == OR) {
           start += barredToo && data[start] == BAR ? 1 : 0;
-          if (at > start && data[start] != BAR && data[start] != JOINS) {
-            words.accept(start, at);
+          int end = barredToo && data[at - 1] == HOLD ? at - 1 : at;
+          if (end > start && data[start] != BAR && data[start] != JOINS && data[end - 1] != HOLD) {
+            words.accept(start, end);
           }
           start = at + 1;
         }

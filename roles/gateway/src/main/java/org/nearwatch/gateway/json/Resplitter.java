@@ -81,9 +81,12 @@ public final class Resplitter {
     words.addAll(keywordWords);
   }
 
-  /** The words of a new post like it, or the typed ones if that would be refused as too long. */
-  public byte[] allWords() {
-    byte[] respelled = spellings.ofPost(words);
+  /**
+   * The words of a new post like it at a format level, or the typed ones if that would be refused
+   * as too long.
+   */
+  public byte[] allWords(int level) {
+    byte[] respelled = spellings.ofPost(words, level);
     return respelled == null || respelled.length > Records.MAX_LONG_WORDS_BYTES
         ? words.toBytes()
         : respelled;

@@ -280,7 +280,7 @@ public final class WriteParser {
       id = Base64.getUrlEncoder().encodeToString(bytes);
     }
     byte[] folded = finishWords();
-    byte[] respelled = spellings.ofPost(words);
+    byte[] respelled = spellings.ofPost(words, keeping.get().level());
     if (respelled != null && respelled.length > Records.MAX_LONG_WORDS_BYTES) {
       throw Problem.invalid(
           "text and keywords",
