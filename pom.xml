@@ -35,6 +35,7 @@
     <module>roles/store</module>
     <module>roles/gateway</module>
     <module>clients/java</module>
+    <module>clients/importer</module>
     <module>clients/kafka</module>
     <module>clients/web</module>
     <module>cli</module>

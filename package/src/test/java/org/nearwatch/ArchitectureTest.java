@@ -60,6 +60,7 @@ class ArchitectureTest {
     "planner, core engine feed placement",
     "matcher, core engine feed routing delivery changes placement replica storage",
     "gateway, core words feed delivery changes storage",
+    "importer, client core feed gateway runtime words",
     "bench, workload cli",
   })
   void aModuleUsesOnlyThoseBelowIt(String module, String allowed) {

@@ -7,6 +7,8 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import org.nearwatch.client.NearwatchException;
 import org.nearwatch.client.Receipt;
+import org.nearwatch.importer.Outcomes;
+import org.nearwatch.importer.Typed;
 import picocli.CommandLine;
 
 /** Sends one write for each id on a command line, and says what became of each. */

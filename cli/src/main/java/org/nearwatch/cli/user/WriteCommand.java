@@ -15,6 +15,12 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.client.Json;
 import org.nearwatch.client.Nearwatch;
 import org.nearwatch.client.Receipt;
+import org.nearwatch.importer.Destination;
+import org.nearwatch.importer.Import;
+import org.nearwatch.importer.ImportOptions;
+import org.nearwatch.importer.LoadOptions;
+import org.nearwatch.importer.Typed;
+import org.nearwatch.importer.WriteKind;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -49,23 +55,7 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
       description = "Repeat a run of FILE that failed, under the name that it gave.")
   @Nullable UUID resume;
 
-  @Option(
-      names = "--runs",
-      paramLabel = "DIR",
-      defaultValue = "${env:NEARWATCH_RUNS:-/var/tmp}",
-      description =
-          "Where runs keep their records and a copy of their input, or set NEARWATCH_RUNS"
-              + " (${DEFAULT-VALUE}).")
-  Path runs;
-
-  @Option(
-      names = "--column",
-      paramLabel = "FIELD=NAME",
-      description = "Take a field from this column of FILE, as in lat=Y or text=Headline,Body.")
-  List<String> columns = new ArrayList<>();
-
-  @Mixin SyntaxMarks marks;
-  @Mixin Notation notation;
+  @Mixin ImportOptions reading;
 
   @Option(
       names = "--dry-run",
@@ -78,12 +68,7 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
   abstract void addOwnFields(ObjectNode fields) throws IOException;
 
   Import job(Destination destination, PrintWriter out, PrintWriter err) throws IOException {
-    UUID run = resume == null ? RowNames.newRun() : resume;
-    return new FileImport(destination, reader(err), runs, run, resume != null, out, err);
-  }
-
-  Rows reader(PrintWriter notes) {
-    return new Rows(new ColumnMapping(kind(), columns, notation, notes), marks);
+    return reading.adding(kind(), resume, destination, out, err);
   }
 
   static void putJson(ObjectNode fields, String name, @Nullable String json) {
@@ -118,7 +103,7 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
       return importFile(file, out, err);
     }
     require(resume == null, "--resume needs a FILE.");
-    require(columns.isEmpty(), "--column needs a FILE.");
+    require(!reading.namesColumns(), "--column needs a FILE.");
     if (dryRun) {
       new Destination.DryRun().send(kind(), fields).join();
       out.println(Json.escape(fields.toString(), Typed.UNPRINTABLE));
@@ -201,14 +186,7 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
     @Override
     Import job(Destination destination, PrintWriter out, PrintWriter err) throws IOException {
       return replace
-          ? new ReplacingImport(
-              destination,
-              reader(err),
-              runs,
-              load,
-              load.sourceFor(connection.credentials.token),
-              out,
-              err)
+          ? reading.replacing(load, connection.credentials.token, destination, out, err)
           : super.job(destination, out, err);
     }
 

@@ -11,6 +11,7 @@ import java.io.StringWriter;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.nearwatch.testkit.StandInGateway;
 import picocli.CommandLine;
 
 /** What the commands that take several ids say of each. */

@@ -1,0 +1,66 @@
+package org.nearwatch.importer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of {@code post FILE --replace}. */
+public final class LoadOptions {
+  @Option(
+      names = "--ledger",
+      paramLabel = "DIR",
+      description =
+          "With --replace, keep the loaded ids in this folder, and withdraw those that FILE lacks.")
+  @Nullable Path ledger;
+
+  @Option(
+      names = "--previous",
+      paramLabel = "FILE",
+      description =
+          "With --replace, withdraw the ids that this export has and FILE lacks. It may be"
+              + " repeated.")
+  List<Path> previous = new ArrayList<>();
+
+  @Option(
+      names = "--max-withdrawals",
+      paramLabel = "COUNT",
+      description = "With --replace, withdraw up to this many posts, however unusual, and no more.")
+  @Nullable Long mostWithdrawals;
+
+  @Option(
+      names = "--ignore-changes",
+      paramLabel = "NAME",
+      split = ",",
+      description = "With --replace, columns in data whose change is no edit, such as exported_at.")
+  List<String> ignored = new ArrayList<>();
+
+  @Option(
+      names = "--source",
+      paramLabel = "NAME",
+      description =
+          "With --replace, a name for this export. A load stops earlier ones of its source, which"
+              + " by default are all with the same token.")
+  @Nullable String source;
+
+  /** The source as the cluster knows it. It shows nothing of the token. */
+  String sourceFor(@Nullable String token) {
+    String name =
+        source == null ? "token " + requireNonNullElse(token, "").strip() : "name " + source;
+    return "load:" + UUID.nameUUIDFromBytes(name.getBytes(UTF_8));
+  }
+
+  /** Whether a row's absence withdraws its post. */
+  boolean withdrawsAbsent() {
+    return ledger != null || !previous.isEmpty();
+  }
+
+  public boolean areGiven() {
+    return withdrawsAbsent() || mostWithdrawals != null || !ignored.isEmpty() || source != null;
+  }
+}

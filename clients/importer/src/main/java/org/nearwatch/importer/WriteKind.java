@@ -1,0 +1,64 @@
+package org.nearwatch.importer;
+
+import java.util.List;
+import java.util.Locale;
+
+/** What a file's rows are. */
+public enum WriteKind {
+  POST,
+  PUT,
+  SUBSCRIBE,
+  /** Those of an earlier export. Their locations only tell a row from any other line. */
+  WITHDRAW;
+
+  private static final List<String> OF_A_WITHDRAWAL = List.of("id", "lat", "lon");
+
+  private static final List<String> OF_A_POST =
+      List.of("id", "lat", "lon", "text", "keywords", "attributes", "expires_at", "data");
+
+  private static final List<String> OF_A_SUBSCRIPTION =
+      List.of(
+          "key",
+          "lat",
+          "lon",
+          "keywords",
+          "k",
+          "within_m",
+          "where",
+          "all",
+          "none",
+          "existing",
+          "owner");
+
+  private final String op = name().toLowerCase(Locale.ROOT);
+
+  String op() {
+    return op;
+  }
+
+  boolean isPost() {
+    return this == POST || this == PUT;
+  }
+
+  List<String> fields() {
+    return switch (this) {
+      case POST, PUT -> OF_A_POST;
+      case SUBSCRIBE -> OF_A_SUBSCRIPTION;
+      case WITHDRAW -> OF_A_WITHDRAWAL;
+    };
+  }
+
+  /** The field by which a repeat is known. */
+  String retryField() {
+    return isPost() ? "id" : "key";
+  }
+
+  /** Besides the location, a table needs one column from each of these lists. */
+  List<List<String>> neededColumns() {
+    return switch (this) {
+      case POST, PUT -> List.of(List.of("text", "keywords"));
+      case SUBSCRIBE -> List.of(List.of("keywords"), List.of("k"));
+      case WITHDRAW -> List.of(List.of("id"));
+    };
+  }
+}
