@@ -8,15 +8,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
-import org.nearwatch.faults.history.RunHistory.Ack;
 
 /** A loaded cluster goes to the {@link NextRelease}. On the way, a node of each role goes back. */
 class UpgradeIT {
@@ -29,9 +26,9 @@ class UpgradeIT {
 
   private static final int SURGE = 20;
   private static final Path OLD = Programs.HOME;
-  private static final String OLD_SHARD = "nearwatch-shard\1";
-  private static final String NEW_SHARD = "nearwatch-shard\2";
-  private static final String NEW_ENTRY = "feed-entry\5";
+  private static final String ANY_SHARD = "nearwatch-shard";
+  private static final String NEW_SHARD = "a shard of the next release";
+  private static final String NEW_ENTRY = "an entry of the next release";
   private static final String NEW_STEP = "a step of the next release";
   private static final String NEW_MESSAGE = "a message of the next release";
   private static final String CLAIM = "/v1/sources/job/claim";
@@ -43,12 +40,7 @@ class UpgradeIT {
   /** The release that the cluster began with, and its format level. */
   private Path first = OLD;
 
-  private int firstLevel = 2;
-
-  /** Those that run 0.4.0, each with its machine's matcher, and since where any has. */
-  private final Set<NodeProcess> oldGateways = new HashSet<>();
-
-  private long oldSince;
+  private int firstLevel = NextRelease.LEVEL - 1;
 
   @Test
   void itServesThroughoutAndAnyNodeCanGoBackUntilTheEnd() throws Exception {
@@ -59,7 +51,7 @@ class UpgradeIT {
       load = clients;
       load.recorder.trade(20);
       load.awaitService();
-      assertThat(finalizeWith(OLD, 0)).contains("at format level 2");
+      assertThat(finalizeWith(OLD, 0)).contains("at format level " + firstLevel);
 
       upgradeAllButOneLogNode();
       assertNothingNewIsStored();
@@ -69,21 +61,25 @@ class UpgradeIT {
       cluster.awaitStatus(
           "the advice", status -> status.toString().contains("run `nearwatch finalize`"));
 
-      assertThat(finalizeWith(next, 0)).contains("at format level 3");
-      assertThat(finalizeWith(OLD, 0)).contains("at format level 3");
-      assertNewFormatsAreUsed();
+      int rules =
+          Cluster.entry(cluster.awaitHealthy(), cluster.node("log-1"))
+              .required("feed_rules")
+              .asInt();
+      assertThat(finalizeWith(next, 0)).contains("at format level " + NextRelease.LEVEL);
+      assertThat(finalizeWith(OLD, 0)).contains("at format level " + NextRelease.LEVEL);
+      assertNewFormatsAreUsed(rules + 1);
       assertOldNodesAreRefused();
       assertOldToolsAreRefused();
       load.assertPromisesKept();
     }
   }
 
-  /** CI has no earlier release. Give the folder of 0.4.0's unpacked package to run this. */
+  /** CI has no earlier release. Give the folder of the last one's unpacked package to run this. */
   @Test
   @EnabledIfSystemProperty(named = "faults.previous", matches = ".+")
-  void theLastReleaseComesToThisOneAndFencesOnceFinalized() throws Exception {
+  void theLastReleaseComesToThisOneAndKeepsItsFences() throws Exception {
     first = Path.of(System.getProperty("faults.previous")).toRealPath();
-    firstLevel = 1;
+    firstLevel--;
     next = Programs.HOME;
     try (var started = Cluster.ofRelease(first, "upgrade-from-last", LAYOUT);
         var clients = new Load(started, POSTS_PER_SECOND, SURGE)) {
@@ -91,10 +87,9 @@ class UpgradeIT {
       load = clients;
       load.recorder.trade(20);
       load.awaitService();
-      oldGateways.addAll(cluster.withRole("gateway"));
+      long epoch = cluster.insist("POST", CLAIM, "").required("epoch").asLong();
       upgradeAllButOneLogNode();
       restart(machine(3), next);
-      assertThat(cluster.answer("POST", CLAIM, "").body()).contains("unfinalized");
       Path backup = backUp(next, "during", 0);
       run(first, 0, "restore", backup, "--dir", Programs.freshFolder("upgrade-restored"));
       for (Path release : List.of(first, next)) {
@@ -103,8 +98,7 @@ class UpgradeIT {
         }
       }
 
-      assertThat(finalizeWith(next, 0)).contains("at format level 2");
-      long epoch = cluster.insist("POST", CLAIM, "").required("epoch").asLong();
+      assertThat(finalizeWith(next, 0)).contains("at format level " + (firstLevel + 1));
       for (NodeProcess log : cluster.withRole("log")) {
         restart(List.of(log), next);
       }
@@ -150,18 +144,9 @@ class UpgradeIT {
       cluster.awaitDown(node);
     }
     load.awaitService();
-    if (oldGateways.removeAll(nodes) && oldGateways.isEmpty()) {
-      long from = oldSince;
-      long through = load.history.acks.stream().mapToLong(Ack::position).max().orElseThrow();
-      load.history.hadOldRelease = load.history.hadOldRelease.or(at -> at >= from && at <= through);
-    }
   }
 
   private void startAll(List<NodeProcess> nodes, Path release) throws Exception {
-    if (release.equals(first) && firstLevel == 1) {
-      oldSince = oldGateways.isEmpty() ? load.changesProgress.getAsLong() : oldSince;
-      cluster.withRole("gateway").stream().filter(nodes::contains).forEach(oldGateways::add);
-    }
     for (NodeProcess node : nodes) {
       node.start(word -> word.replace(first.toString(), release.toString()));
     }
@@ -175,20 +160,20 @@ class UpgradeIT {
     NodeProcess store = cluster.node("store-1");
     cluster.awaitNode(store, "to checkpoint", is -> is.path("checkpoints_total").asInt() >= 4);
     JsonNode status = cluster.awaitHealthy();
-    assertThat(status.required("format_level").asInt()).isEqualTo(2);
+    assertThat(status.required("format_level").asInt()).isEqualTo(firstLevel);
     assertThat(status.required("upgrading").asBoolean()).isTrue();
     assertThat(status.toString()).doesNotContain(NEW_STEP);
     assertThat(has(cluster.dir.resolve("logs"), NEW_MESSAGE)).isTrue();
 
     Path backup = backUp(next, "during", 0);
-    assertThat(has(backup, OLD_SHARD)).isTrue();
+    assertThat(has(backup, ANY_SHARD)).isTrue();
     assertThat(has(backup, NEW_SHARD)).isFalse();
     run(OLD, 0, "restore", backup, "--dir", Programs.freshFolder("upgrade-restored"));
   }
 
-  private void assertNewFormatsAreUsed() throws Exception {
+  private void assertNewFormatsAreUsed(int rules) throws Exception {
     for (NodeProcess log : cluster.withRole("log")) {
-      cluster.awaitNode(log, "to take the new rules", is -> is.path("feed_rules").asInt() == 10);
+      cluster.awaitNode(log, "to take the new rules", is -> is.path("feed_rules").asInt() == rules);
       await("new entries at " + log, () -> has(log.dir, NEW_ENTRY));
     }
     for (NodeProcess store : cluster.withRole("store")) {
@@ -201,10 +186,13 @@ class UpgradeIT {
           return cluster.awaitHealthy().toString().contains(NEW_STEP);
         });
     for (NodeProcess node : cluster.nodes) {
-      await("the mark of " + node, () -> Files.exists(node.dir.resolve("format-level-3")));
+      await(
+          "the mark of " + node,
+          () -> Files.exists(node.dir.resolve("format-level-" + NextRelease.LEVEL)));
     }
     assertThat(cluster.answer("GET", "/metrics", "").body())
-        .contains("nearwatch_cluster_format_level 3", "nearwatch_cluster_upgrading 0");
+        .contains(
+            "nearwatch_cluster_format_level " + NextRelease.LEVEL, "nearwatch_cluster_upgrading 0");
   }
 
   private void assertOldNodesAreRefused() throws Exception {
@@ -234,7 +222,7 @@ class UpgradeIT {
     assertThat(run(OLD, 1, "restore", backup, "--dir", restored)).contains(backup + tooNew());
     assertThat(restored).isEmptyDirectory();
     run(next, 0, "restore", backup, "--dir", restored);
-    assertThat(restored.resolve("store-1/format-level-3")).exists();
+    assertThat(restored.resolve("store-1/format-level-" + NextRelease.LEVEL)).exists();
   }
 
   private String tooNew() {

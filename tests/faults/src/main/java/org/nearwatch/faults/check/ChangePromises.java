@@ -111,9 +111,7 @@ final class ChangePromises {
   /** A retried unsubscribe may stand anywhere after what was seen when it was first sent. */
   private void requireAdded(String id, long position) {
     Long endingNanos = truth.unsubscribeSentNanos.get(id);
-    if (truth.knows(id)
-        && (endingNanos == null || position <= truth.seenBefore(endingNanos))
-        && !mayBePassedByOldRelease(id, position)) {
+    if (truth.knows(id) && (endingNanos == null || position <= truth.seenBefore(endingNanos))) {
       Set<Long> sent = added.getOrDefault(id, Set.of());
       List<Known> held = truth.result(id, stream.after());
       verdict.expect(
@@ -124,13 +122,5 @@ final class ChangePromises {
           stream.after(),
           position);
     }
-  }
-
-  /** Release 0.4.0 lets a progress pass a subscription that waits for its first matches. */
-  private boolean mayBePassedByOldRelease(String id, long position) {
-    return truth.history.hadOldRelease.test(position)
-        && truth.subscribe(id).existing()
-        && truth.since(id) > stream.after()
-        && !added.containsKey(id);
   }
 }

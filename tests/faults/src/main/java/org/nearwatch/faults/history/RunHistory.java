@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that one run sent and received. Any thread may add to it. */
@@ -150,9 +149,6 @@ public final class RunHistory {
 
   /** Answers that the API allows at no time. */
   public final Collection<String> surprises = new ConcurrentLinkedQueue<>();
-
-  /** Whether gateways and matchers of release 0.4.0 may have served a position. */
-  public volatile LongPredicate hadOldRelease = _ -> false;
 
   /** For setting a moment beside the time of a fault. */
   public Instant timeOfDay(long nanos) {
