@@ -24,6 +24,7 @@ import org.nearwatch.core.cluster.Clocks;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.record.PostFacts;
+import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.Renewal;
 import org.nearwatch.core.record.StandIn;
@@ -170,17 +171,26 @@ final class Editor {
   }
 
   /** Ends the live posts, even an equal one. */
-  private static Edit replace(Write.Draft draft, List<Stored> live, long readAt, boolean leads) {
+  private Edit replace(Write.Draft draft, List<Stored> live, long readAt, boolean leads) {
     byte[] post = draft.post();
-    var reason = post == null ? Removal.Reason.WITHDRAWN : Removal.Reason.REPLACED;
+    boolean withdraws = post == null;
     post = (post == null || live.isEmpty()) ? post : PostFacts.replacing(post);
-    return new Edit(readAt, draft.name(), leads, 0, removes(live, reason), post);
+    return new Edit(
+        readAt,
+        draft.name(),
+        leads,
+        0,
+        live.stream().map(old -> remove(old, withdraws)).toList(),
+        post);
   }
 
-  private static List<byte[]> removes(List<Stored> live, Removal.Reason reason) {
-    List<byte[]> removes = new ArrayList<>(live.size());
-    live.forEach(old -> removes.add(Removal.of(old.position(), old.record(), reason)));
-    return removes;
+  private byte[] remove(Stored old, boolean withdraws) {
+    if (withdraws) {
+      return Removal.of(old.position(), old.record(), Removal.Reason.WITHDRAWN);
+    }
+    return plan.get().level() >= Records.SEARCH_LEVEL
+        ? Removal.replaced(old.position(), old.record())
+        : Removal.of(old.position(), old.record(), Removal.Reason.REPLACED);
   }
 
   /** One batch. Each run takes it from the first write without an outcome to an id that repeats. */

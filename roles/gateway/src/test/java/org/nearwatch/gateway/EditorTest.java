@@ -54,6 +54,7 @@ class EditorTest {
   private long end;
   private int mostLive;
   private Plan plan = Plan.EMPTY;
+  private final List<Integer> removedAttributes = new ArrayList<>();
   private long lifeEndMillis;
   private String unreachableId = "";
   private long probeMillis = 10;
@@ -68,6 +69,8 @@ class EditorTest {
                   live.put(position, Arrays.copyOfRange(data, at, at + length));
                 } else if (Records.kind(data, at) == Records.REMOVE) {
                   assertThat(live.remove(Removal.post(data, at))).isNotNull();
+                  removedAttributes.add(
+                      PostFacts.readAttributes(Removal.attributes(data, at)).size());
                 } else if (Renewal.is(data, at, length)) {
                   renewals.put(Renewal.post(data, at), position);
                   live.compute(
@@ -103,6 +106,18 @@ class EditorTest {
             "{'id':'a','position':10,'removed':false}",
             "{'id':'a','position':11}");
     assertThat(live).containsOnlyKeys(11L);
+  }
+
+  @Test
+  void onlyAReplacementAtTheThirdLevelCarriesTheOldAttributes() {
+    var gateway = new Gateway(1);
+    String priced = put("a", "one").replace("{", "{'attributes':{'price':9},");
+    raiseLevel();
+    gateway.run(priced, priced.replace("one", "two"));
+    log.propose(new PlanChange(plan.version(), List.of(new Step.SetLevel(Records.SEARCH_LEVEL))));
+    gateway.run(priced, withdraw("a"));
+
+    assertThat(removedAttributes).containsExactly(0, 1, 0);
   }
 
   @Test

@@ -174,6 +174,13 @@ final class Feed {
         : Stream.of(post.record);
   }
 
+  private Stream<byte[]> removesOf(long position, byte[] post, Removal.Reason reason) {
+    byte[] plain = Removal.of(position, post, reason);
+    return reason == Removal.Reason.REPLACED && plan.level() >= Records.SEARCH_LEVEL
+        ? Stream.of(plain, Removal.replaced(position, post))
+        : Stream.of(plain);
+  }
+
   private void removed(long position, byte[] record) {
     Listing post = postsByPosition.get(Removal.post(record, 0));
     Removal.Reason reason = Removal.reason(record, 0);
@@ -182,7 +189,8 @@ final class Feed {
         post != null
             && post.isLiveAt(position)
             && recordsToRemoveBy(post)
-                .anyMatch(each -> Arrays.equals(record, Removal.of(post.position, each, reason))),
+                .flatMap(each -> removesOf(post.position, each, reason))
+                .anyMatch(each -> Arrays.equals(record, each)),
         () -> "the remove at " + position + " is of no live post");
     POSTS_COME_AND_GO.require(
         reason != Removal.Reason.EXPIRED

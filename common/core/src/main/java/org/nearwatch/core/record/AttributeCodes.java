@@ -44,7 +44,10 @@ public final class AttributeCodes {
 
   public static void forEach(byte[] data, int post, Visitor visitor) {
     int from = PostFacts.attributesFrom(data, post);
-    WireReader in = new WireReader(data, from, Records.bodyFrom(data, post) - from);
+    forEach(new WireReader(data, from, Records.bodyFrom(data, post) - from), visitor);
+  }
+
+  static void forEach(WireReader in, Visitor visitor) {
     while (in.hasMore()) {
       visitor.visit(readName(in), readValue(in));
     }

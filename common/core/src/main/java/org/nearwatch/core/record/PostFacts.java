@@ -55,11 +55,24 @@ public record PostFacts(
     int flags = in.u8();
     long millis = (flags & EXPIRES) == 0 ? NEVER : in.i64();
     String given = (flags & EXPIRES) == 0 ? "" : in.string();
+    return new PostFacts((flags & REPLACES) != 0, millis, given, readAttributes(in));
+  }
+
+  /** Reads all that is left as attributes. */
+  public static List<Attribute> readAttributes(WireReader in) {
     List<Attribute> attributes = new ArrayList<>();
     while (in.hasMore()) {
       attributes.add(new Attribute(in.string(), Value.read(in)));
     }
-    return new PostFacts((flags & REPLACES) != 0, millis, given, attributes);
+    return attributes;
+  }
+
+  /** Throws unless all that is left to read is attributes. */
+  static void checkAttributes(WireReader in) {
+    while (in.hasMore()) {
+      in.skip(in.varint());
+      Value.skip(in);
+    }
   }
 
   /** The same post, as one that takes another's place. */
@@ -123,11 +136,7 @@ public record PostFacts(
   }
 
   static boolean areSound(byte[] data, int at) {
-    WireReader in = atAttributes(data, at);
-    while (in.hasMore()) {
-      in.skip(in.varint());
-      Value.skip(in);
-    }
+    checkAttributes(atAttributes(data, at));
     return (data[Records.factsFrom(data, at)] & ~(REPLACES | EXPIRES | OVERDUE)) == 0;
   }
 

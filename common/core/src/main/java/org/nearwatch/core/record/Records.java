@@ -26,9 +26,13 @@ import org.nearwatch.core.wire.WireWriter;
  *
  * <p>The log fills in a subscribe's anchor and lane, and the group of it, of an unsubscribe and of
  * a respell. The words are as {@link Terms} describes. A bit of the kind's byte says that {@link
- * PostFacts} or {@link SubscribeFacts} follow them, after a length of two bytes. Only gateways read
- * a body, but for a post's {@link #id}. A bare note only takes a position, at which the log keeps
- * an answer.
+ * PostFacts} or {@link SubscribeFacts} follow them, after a length of two bytes, or after 0xffff
+ * and a length of four. Only gateways read a body, but for a post's {@link #id}. A bare note only
+ * takes a position, at which the log keeps an answer.
+ *
+ * <p>Kind 13 is kept for a record that changes a subscription in place: an unsubscribe's layout,
+ * and then {@link Tags}. An unsubscribe may gain tags in the same way. See
+ * journal/format-level-3.md.
  *
  * <p>The accessors take the record's offset, and trust a record that {@link #check} has passed.
  */
@@ -59,6 +63,12 @@ public final class Records {
 
   public static final int RESPELL_LEVEL = 2;
 
+  /**
+   * From this format level a subscribe may have {@link Tags}, wide facts and a k of 0, and the
+   * {@link Removal} of a replaced post has its attributes.
+   */
+  public static final int SEARCH_LEVEL = 3;
+
   public static final int MAX_K = 20;
   public static final int MAX_KEYWORDS = 5;
 
@@ -80,6 +90,7 @@ public final class Records {
   public static final int BODY_HAS_ID = 1;
 
   private static final int HAS_FACTS = 0x40;
+  private static final int WIDE_FACTS = 0xffff;
   private static final int LAT = 1;
   private static final int GROUP_OF_MANY = 1;
   private static final int LON = 5;
@@ -168,10 +179,11 @@ public final class Records {
     WireWriter out = new WireWriter().u16(0);
     facts.accept(out);
     int length = out.size() - Short.BYTES;
-    if (length > 0xffff) {
-      throw new IllegalArgumentException(length + " bytes of facts do not fit in a record");
+    if (length < WIDE_FACTS) {
+      Bytes.setU16(out.array(), 0, length);
+    } else {
+      out = new WireWriter().u16(WIDE_FACTS).i32(length).raw(out.array(), Short.BYTES, length);
     }
-    Bytes.setU16(out.array(), 0, length);
     return out.raw(body, 0, body.length).toBytes();
   }
 
@@ -280,13 +292,19 @@ public final class Records {
 
   /** Where the facts begin, in a record that {@link #hasFacts}. */
   static int factsFrom(byte[] data, int at) {
-    return wordsTo(data, at) + Short.BYTES;
+    int to = wordsTo(data, at);
+    return to + Short.BYTES + (Bytes.getU16(data, to) == WIDE_FACTS ? Integer.BYTES : 0);
   }
 
   /** The end of the words and of any facts. The body runs from here to the end of the record. */
   public static int bodyFrom(byte[] data, int at) {
     int to = wordsTo(data, at);
-    return hasFacts(data, at) ? to + Short.BYTES + Bytes.getU16(data, to) : to;
+    if (!hasFacts(data, at)) {
+      return to;
+    }
+    int length = Bytes.getU16(data, to);
+    int from = to + Short.BYTES;
+    return length == WIDE_FACTS ? from + Integer.BYTES + Bytes.getInt(data, from) : from + length;
   }
 
   /** Whether a gateway needs the record's words to show its body. */
@@ -352,7 +370,7 @@ public final class Records {
   private static boolean isSubscribe(byte[] data, int at, int length, int mostTerms) {
     return length >= SUBSCRIBE_WORDS
         && wordsTo(data, at) <= at + length
-        && k(data, at) >= 1
+        && k(data, at) >= (hasFacts(data, at) ? 0 : 1)
         && k(data, at) <= MAX_K
         && countFields(data, wordsFrom(data, at), wordsTo(data, at)) <= mostTerms
         && hasPlace(data, at);
@@ -367,7 +385,11 @@ public final class Records {
   }
 
   private static boolean factsFit(byte[] data, int at, int length) {
-    return factsFrom(data, at) <= at + length && bodyFrom(data, at) <= at + length;
+    int end = at + length;
+    return wordsTo(data, at) + Short.BYTES <= end
+        && factsFrom(data, at) <= end
+        && bodyFrom(data, at) >= factsFrom(data, at)
+        && bodyFrom(data, at) <= end;
   }
 
   private static boolean postHasItsWords(byte[] data, int at, int length) {

@@ -9,13 +9,14 @@ import org.nearwatch.core.wire.WireWriter;
  * What a subscribe asks for beyond its pin, keywords and k.
  *
  * <pre>
- *   flags:1  spares:1  keywords:1  [cap:8]  count  size:1 ...  owner  a {@link Where}
+ *   flags:1  spares:1  keywords:1  [cap:8]  count  size:1 ...  owner  [{@link Tags}]  a {@link Where}
  * </pre>
  *
  * <p>The record's words are the spellings of its keywords, then those of each keyword of {@code
  * all}, then those of {@code none}. So all of them get terms, phrases and boxes alike.
  *
- * @param spares how many matches it holds beyond k; above 0 exactly in a cluster with a store
+ * @param spares how many matches it holds beyond k; above 0 exactly if it has a k, in a cluster
+ *     with a store
  * @param existing whether live posts from before it count too. It then has spares
  * @param cap the largest rank of a match, or infinity; see {@link Sphere#largestRankWithin}
  * @param keywords how many of the words' fields are spellings of its keywords
@@ -23,18 +24,40 @@ import org.nearwatch.core.wire.WireWriter;
  * @param owner escaped as for JSON, without quotes; empty if it has none
  */
 public record SubscribeFacts(
-    int spares, boolean existing, double cap, int keywords, int[] all, byte[] owner, byte[] where) {
+    int spares,
+    boolean existing,
+    double cap,
+    int keywords,
+    int[] all,
+    byte[] owner,
+    byte[] where,
+    Tags tags) {
   /** A result and its spares have at most so many places. */
   public static final int MAX_PLACES = 32;
 
   private static final int EXISTING = 1;
   private static final int CAPPED = 2;
+  private static final int TAGGED = 4;
   private static final int SPARES = 1;
   private static final int KEYWORDS = 2;
 
+  /** With no tags. */
+  public SubscribeFacts(
+      int spares,
+      boolean existing,
+      double cap,
+      int keywords,
+      int[] all,
+      byte[] owner,
+      byte[] where) {
+    this(spares, existing, cap, keywords, all, owner, where, Tags.NONE);
+  }
+
   /** The spares that a new subscription gets in a cluster with a store. */
   public static int sparesFor(int k) {
-    return Math.min(MAX_PLACES - Records.MAX_K, (int) Math.round(2 * Math.sqrt(k)) + 4);
+    return k == 0
+        ? 0
+        : Math.min(MAX_PLACES - Records.MAX_K, (int) Math.round(2 * Math.sqrt(k)) + 4);
   }
 
   /**
@@ -62,7 +85,7 @@ public record SubscribeFacts(
             k,
             words,
             new SubscribeFacts(
-                spares, old.existing, old.cap, keywords, old.all, old.owner, old.where),
+                spares, old.existing, old.cap, keywords, old.all, old.owner, old.where, old.tags),
             Arrays.copyOfRange(subscribe, Records.bodyFrom(subscribe, 0), subscribe.length));
     Records.stamp(spared, 0, key.anchor(), key.lane(), Records.group(subscribe, 0));
     return spared;
@@ -76,13 +99,18 @@ public record SubscribeFacts(
 
   void write(WireWriter out) {
     boolean capped = Double.isFinite(cap);
-    out.u8((existing ? EXISTING : 0) | (capped ? CAPPED : 0)).u8(spares).u8(keywords);
+    int flags = (existing ? EXISTING : 0) | (capped ? CAPPED : 0) | (tags.isEmpty() ? 0 : TAGGED);
+    out.u8(flags).u8(spares).u8(keywords);
     if (capped) {
       out.f64(cap);
     }
     out.varint(all.length);
     Arrays.stream(all).forEach(out::u8);
-    out.bytes(owner).raw(where, 0, where.length);
+    out.bytes(owner);
+    if (!tags.isEmpty()) {
+      tags.write(out);
+    }
+    out.raw(where, 0, where.length);
   }
 
   /** The facts of a subscribe's record, or the plain ones if it has none. */
@@ -98,8 +126,10 @@ public record SubscribeFacts(
     int[] all = new int[in.count(1)];
     Arrays.setAll(all, _ -> in.u8());
     byte[] owner = in.bytes();
+    Tags tags = (flags & TAGGED) == 0 ? Tags.NONE : Tags.read(in);
     byte[] where = Arrays.copyOfRange(data, in.offset(), in.offset() + in.remaining());
-    return new SubscribeFacts(spares, (flags & EXISTING) != 0, cap, keywords, all, owner, where);
+    return new SubscribeFacts(
+        spares, (flags & EXISTING) != 0, cap, keywords, all, owner, where, tags);
   }
 
   public static int spares(byte[] data, int at) {
@@ -117,7 +147,8 @@ public record SubscribeFacts(
   static boolean areSound(byte[] data, int at) {
     SubscribeFacts facts = of(data, at);
     Where.check(new WireReader(facts.where));
-    return (data[Records.factsFrom(data, at)] & ~(EXISTING | CAPPED)) == 0
+    return (data[Records.factsFrom(data, at)] & ~(EXISTING | CAPPED | TAGGED)) == 0
+        && (Records.k(data, at) > 0 || (facts.spares == 0 && facts.tags.has(Tags.Tag.ALERT)))
         && Records.k(data, at) + facts.spares <= MAX_PLACES
         && (facts.spares > 0 || !facts.existing)
         && facts.keywords >= 1

@@ -2,7 +2,9 @@ package org.nearwatch.core.record;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -41,6 +43,7 @@ class FactsTest {
               bytes("ann"),
               new Where().between("price", null, new Value("90")).toBytes()),
           BODY);
+  private static final Tags ALERTS = Tags.NONE.with(Tags.Tag.ALERT, bytes("price"));
   private static final Fill FILL =
       new Fill(
           3,
@@ -113,6 +116,64 @@ class FactsTest {
   }
 
   @Test
+  void aSubscribeKeepsItsTagsAndItsFilterAtAnyLength() {
+    for (int size = 65_480; size < 65_560; size++) {
+      Tags tags = ALERTS.with(Tags.Tag.DATA, new byte[size]);
+      byte[] record = tagged(0, tags);
+      Records.check(Records.SUBSCRIBE, record, 0, record.length);
+      SubscribeFacts facts = SubscribeFacts.of(record, 0);
+      assertThat(facts.tags()).isEqualTo(tags);
+      assertThat(facts.where()).isEqualTo(SubscribeFacts.of(SUBSCRIBE, 0).where());
+      assertThat(Records.id(record, 0, record.length)).isEqualTo(bytes("p7"));
+    }
+  }
+
+  @Test
+  void anUnknownOrRepeatedTagIsRefused() {
+    byte[] record = tagged(0, ALERTS.with(Tags.Tag.PAUSED, new byte[0]));
+    int lastNumber = Records.bodyFrom(record, 0) - SubscribeFacts.of(record, 0).where().length - 2;
+    for (int number : new int[] {1, Tags.Tag.values().length + 1}) {
+      record[lastNumber] = (byte) number;
+      assertThatThrownBy(() -> Records.check(record, 0, record.length))
+          .hasMessageContaining("the tag " + number);
+    }
+  }
+
+  @Test
+  void onlyASearchThatAlertsMayLackK() {
+    for (byte[] record :
+        List.of(tagged(0, Tags.NONE), Records.subscribe(1, 2, 0, bytes("bike"), BODY))) {
+      assertThatThrownBy(() -> Records.check(record, 0, record.length))
+          .isInstanceOf(MalformedException.class);
+    }
+  }
+
+  @Test
+  void theRemoveOfAReplacedPostHasItsAttributesAndTheirCodes() {
+    byte[] remove = Removal.replaced(77, POST);
+    Records.check(Records.REMOVE, remove, 0, remove.length);
+    assertThat(PostFacts.readAttributes(Removal.attributes(remove, 0)))
+        .isEqualTo(FACTS.attributes());
+    assertThat(Removal.reason(remove, 0)).isEqualTo(Removal.Reason.REPLACED);
+    assertThat(Records.id(remove, 0, remove.length)).isEqualTo(bytes("p7"));
+    assertThat(codesOf(remove))
+        .hasSize(8)
+        .isEqualTo(codesOf(Removal.of(77, POST, Removal.Reason.REPLACED)));
+  }
+
+  private static List<Integer> codesOf(byte[] remove) {
+    List<Integer> codes = new ArrayList<>();
+    Removal.forEachCode(remove, 0, (name, code) -> codes.addAll(List.of(name, code)));
+    return codes;
+  }
+
+  private static byte[] tagged(int k, Tags tags) {
+    byte[] where = SubscribeFacts.of(SUBSCRIBE, 0).where();
+    var facts = new SubscribeFacts(0, false, 0.25, 1, new int[0], bytes("ann"), where, tags);
+    return Records.subscribe(1, 2, k, bytes("bike"), facts, BODY);
+  }
+
+  @Test
   void numbersAreComparedByValueAndNeverEqualStrings() {
     assertThat(passes(anyOf("price", "79", "8e1"))).isTrue();
     assertThat(passes(anyOf("price", "\"80.0\""))).isFalse();
@@ -164,7 +225,15 @@ class FactsTest {
     Random random = new Random(1);
     byte[] remove = Removal.of(77, POST, Removal.Reason.WITHDRAWN);
     int refused = 0;
-    for (byte[] sound : List.of(POST, SUBSCRIBE, remove, WIDEN.toRecord(), FILL.toRecord())) {
+    for (byte[] sound :
+        List.of(
+            POST,
+            SUBSCRIBE,
+            remove,
+            WIDEN.toRecord(),
+            FILL.toRecord(),
+            tagged(0, ALERTS),
+            Removal.replaced(77, POST))) {
       Records.check(sound, 0, sound.length);
       for (int i = 0; i < 20_000; i++) {
         byte[] record =
@@ -191,6 +260,9 @@ class FactsTest {
       where = SubscribeFacts.of(record, 0).where();
       var _ = Where.passes(where, 0, where.length, POST, 0);
       assertThat(Records.keywordsTo(record, 0)).isLessThanOrEqualTo(Records.wordsTo(record, 0));
+    } else if (Records.kind(record, 0) == Records.REMOVE) {
+      var _ = codesOf(record);
+      var _ = Records.id(record, 0, record.length);
     }
   }
 
