@@ -814,9 +814,10 @@ components:
       additionalProperties:
         oneOf:
           - { $ref: "#/components/schemas/Value" }
-          - { type: array, minItems: 1, maxItems: 20, items: { $ref: "#/components/schemas/Value" } }
+          - { type: "null" }
+          - { type: array, minItems: 1, maxItems: 20, items: { oneOf: [{ $ref: "#/components/schemas/Value" }, { type: "null" }] } }
           - { $ref: "#/components/schemas/Range" }
-    Keywords: { type: array, maxItems: 5, items: { $ref: "#/components/schemas/Name" } }
+    Keywords: { type: array, maxItems: 5, items: { $ref: "#/components/schemas/OptionalName" } }
     OptionalName: { type: [string, "null"], minLength: 1, maxLength: 128, description: At most 128 bytes of UTF-8. }
 
     # What is written. A null is the same as a field that is left out, except in data.
@@ -830,13 +831,16 @@ components:
             lat: { $ref: "#/components/schemas/Lat" }
             lon: { $ref: "#/components/schemas/Lon" }
             text: { type: [string, "null"] }
-            keywords: { oneOf: [{ $ref: "#/components/schemas/Strings" }, { type: "null" }] }
+            keywords: { type: [array, "null"], items: { type: [string, "null"] } }
             data: { description: Any JSON. It is returned but never searched. }
-            attributes: { oneOf: [{ $ref: "#/components/schemas/Attributes" }, { type: "null" }] }
+            attributes:
+              description: At most 32, apart from those that are null or an empty array, which are absent.
+              type: [object, "null"]
+              additionalProperties: { oneOf: [{ $ref: "#/components/schemas/Value" }, { type: [array, "null"], items: { type: "null" } }] }
             expires_at: { oneOf: [{ $ref: "#/components/schemas/Expiry" }, { type: "null" }] }
         - anyOf:
             - { type: object, required: [text], properties: { text: { type: string, minLength: 1 } } }
-            - { type: object, required: [keywords], properties: { keywords: { type: array, minItems: 1, items: { type: string } } } }
+            - { type: object, required: [keywords], properties: { keywords: { type: array, contains: { type: string } } } }
     SubscriptionFields:
       type: object
       required: [lat, lon, keywords, k]
@@ -844,7 +848,7 @@ components:
         key: { $ref: "#/components/schemas/OptionalName" }
         lat: { $ref: "#/components/schemas/Lat" }
         lon: { $ref: "#/components/schemas/Lon" }
-        keywords: { type: array, minItems: 1, maxItems: 5, items: { $ref: "#/components/schemas/Name" } }
+        keywords: { type: array, minItems: 1, maxItems: 5, items: { $ref: "#/components/schemas/OptionalName" } }
         k: { $ref: "#/components/schemas/K" }
         within_m: { type: [number, "null"], exclusiveMinimum: 0 }
         where: { oneOf: [{ $ref: "#/components/schemas/Where" }, { type: "null" }] }

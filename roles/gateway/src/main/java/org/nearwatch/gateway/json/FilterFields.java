@@ -123,7 +123,7 @@ final class FilterFields {
       return one.json();
     }
     List<Value> values = new ArrayList<>();
-    while (value.parser.nextToken() != JsonToken.END_ARRAY) {
+    while (value.nextElement()) {
       values.add(value.attributeValue());
     }
     if (values.isEmpty() || values.size() > Limits.CONDITION_VALUES) {
@@ -143,12 +143,11 @@ final class FilterFields {
         end -> {
           if (!end.equals("min") && !end.equals("max")) {
             throw Problem.invalid(field, RANGE_RULE, "one with " + Problem.quote(end));
-          } else if (!value.isNull() && !Double.isFinite(value.number())) {
+          } else if (!Double.isFinite(value.number())) {
             throw value.broken("a finite number");
-          } else if (!value.isNull()) {
-            ends.put(end, value.attributeValue());
-            json.put(end, value.parser.getText());
           }
+          ends.put(end, value.attributeValue());
+          json.put(end, value.parser.getText());
         });
     Value min = ends.get("min");
     Value max = ends.get("max");

@@ -57,6 +57,8 @@ final class ObjectReader {
           .build();
 
   private static final String NAME_RULE = "1 to " + Limits.NAME_BYTES + " bytes long";
+  private static final String VALUE_RULE =
+      "a finite number, true, false, or a string of at most " + Limits.NAME_BYTES + " bytes";
   private static final String HUGE = "a string of over " + Limits.WRITE_BYTES + " characters";
 
   private record Scratch(CharsetDecoder decoder, CharBuffer text) {}
@@ -255,13 +257,14 @@ final class ObjectReader {
     return field;
   }
 
-  /** Walks the object at which the reader stands, whose names are those of attributes. */
+  /** Walks the object at which the reader stands, whose names are attributes. A null is absent. */
   void forEachAttribute(int most, AttributeHandler handler) throws IOException {
     if (parser.currentToken() != JsonToken.START_OBJECT) {
       throw broken("an object");
     }
     String outer = field;
     Set<String> seen = new HashSet<>();
+    int present = 0;
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       int length = ByteBufUtil.utf8Bytes(name);
       if (length == 0 || length > Limits.ATTRIBUTE_NAME_BYTES) {
@@ -272,13 +275,36 @@ final class ObjectReader {
       field = outer + "." + name;
       if (!seen.add(name)) {
         throw Problem.invalid(field + " must be given once, but is repeated");
-      } else if (seen.size() > most) {
-        throw Problem.invalid(outer, "an object of at most " + most + " names", "more");
+      } else if (parser.nextToken() == JsonToken.VALUE_NULL) {
+        continue;
+      } else if (++present > most) {
+        throw tooManyNames(outer, most);
       }
-      parser.nextToken();
       handler.attribute(JsonOut.escape(name));
     }
     field = outer;
+  }
+
+  static Problem tooManyNames(String field, int most) {
+    return Problem.invalid(field, "an object of at most " + most + " names", "more");
+  }
+
+  /** Steps to an array's next element that is not null, or returns false at its end. */
+  boolean nextElement() throws IOException {
+    do {
+      parser.nextToken();
+    } while (isNull());
+    return parser.currentToken() != JsonToken.END_ARRAY;
+  }
+
+  /** The value of a post's attribute, or null for an array with nothing in it. */
+  @Nullable Value attributeUnlessEmpty() throws IOException {
+    if (parser.currentToken() != JsonToken.START_ARRAY) {
+      return attributeValue();
+    } else if (nextElement()) {
+      throw Problem.invalid(field, VALUE_RULE, "an array");
+    }
+    return null;
   }
 
   Value attributeValue() throws IOException {
@@ -286,8 +312,7 @@ final class ObjectReader {
       return new Value(parser.getText());
     } else if (parser.currentToken() != JsonToken.VALUE_STRING
         || ByteBufUtil.utf8Bytes(parser.getText()) > Limits.NAME_BYTES) {
-      throw broken(
-          "a finite number, true, false, or a string of at most " + Limits.NAME_BYTES + " bytes");
+      throw broken(VALUE_RULE);
     }
     return new Value('"' + JsonOut.escape(parser.getText()) + '"');
   }
@@ -300,11 +325,11 @@ final class ObjectReader {
 
   /** Steps to an array's next string, or returns false at its end. */
   boolean nextString() throws IOException {
-    JsonToken token = parser.nextToken();
-    if (token != JsonToken.VALUE_STRING && token != JsonToken.END_ARRAY) {
+    boolean hasNext = nextElement();
+    if (hasNext && parser.currentToken() != JsonToken.VALUE_STRING) {
       throw Problem.invalid(field + " must hold only strings, got " + shown());
     }
-    return token == JsonToken.VALUE_STRING;
+    return hasNext;
   }
 
   /** Checks the value and copies it as it was spelled, but on one line. */

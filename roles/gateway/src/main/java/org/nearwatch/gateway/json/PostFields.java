@@ -13,6 +13,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.PostFacts.Attribute;
+import org.nearwatch.core.record.Value;
 import org.nearwatch.core.wire.WireWriter;
 
 /** Reads a post's {@code attributes} and {@code expires_at}. */
@@ -44,7 +45,16 @@ final class PostFields {
 
   void readAttributes(ObjectReader value) throws IOException {
     value.forEachAttribute(
-        Limits.ATTRIBUTES, name -> attributes.add(new Attribute(name, value.attributeValue())));
+        Integer.MAX_VALUE,
+        name -> {
+          Value given = value.attributeUnlessEmpty();
+          if (given != null) {
+            attributes.add(new Attribute(name, given));
+          }
+        });
+    if (attributes.size() > Limits.ATTRIBUTES) {
+      throw ObjectReader.tooManyNames(value.field(), Limits.ATTRIBUTES);
+    }
   }
 
   void readExpiry(ObjectReader value) throws IOException {

@@ -47,7 +47,9 @@ class OpenApiTest {
           false | POST      | "text":null,"keywords":[]
           false | POST      | "text":"a","txet":"a"
           false | POST      | "text":"a","key":"a"
-          false | POST      | "text":"a","attributes":{"a":null}
+          true  | POST      | "text":"a","keywords":[null],"attributes":{"a":null,"b":[]}
+          false | POST      | "keywords":[null]
+          true  | SUBSCRIBE | "keywords":["a",null],"k":1,"all":[null],"where":{"a":null,"b":[1,null]}
           true  | PUT       | "text":"a","id":"a","key":"a","expires_at":"2099-01-31T18:00:00Z"
           false | PUT       | "text":"a","id":"a","k":1
           true  | SUBSCRIBE | "keywords":["a"],"k":1,"key":null,"where":null,"all":null,"owner":null

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Instant;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -36,7 +37,9 @@ class OptionalFieldsTest {
       textBlock =
           """
           post      | "attributes":[1]                    | attributes must be an object, got an array
-          post      | "attributes":{"a":null}             | attributes.a must be a finite number, true, false, or a string of at most 128 bytes, got null
+          post      | "attributes":{"a":[{}]}             | attributes.a must be a finite number, true, false, or a string of at most 128 bytes, got an array
+          post      | "attributes":{"a":null,"a":2}       | attributes.a must be given once
+          subscribe | "where":{"a":[null]}                | where.a must be a list of 1 to 20 values, got 0
           post      | "attributes":{"a":1e999}            | attributes.a must be a finite number
           post      | "attributes":{"a":{"b":1}}          | attributes.a must be a finite number
           post      | "attributes":{"a":1,"a":2}          | attributes.a must be given once
@@ -68,6 +71,35 @@ class OptionalFieldsTest {
 
     assertThat(post("").record()).isEqualTo(post);
     assertThat(subscribe("").record()).isEqualTo(subscribe);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          post      | "attributes":{"a":null,"b":1,"c":[],"d":[null]} | "attributes":{"b":1}
+          post      | "attributes":{"a":null}                         | "attributes":null
+          post      | "keywords":[null,"a",null]                      | "keywords":["a"]
+          subscribe | "where":{"a":null,"b":[1,null]}                 | "where":{"b":[1]}
+          subscribe | "all":["a",null],"none":[null,"b"]              | "all":["a"],"none":["b"]
+          """)
+  void aNullIsAbsentAtAnyDepth(String op, String with, String without) {
+    Function<String, Write> parse = op.equals("post") ? this::post : this::subscribe;
+    Write plain = parse.apply("," + without);
+
+    assertThat(parse.apply("," + with).record()).isEqualTo(plain.record());
+    assertThat(parse.apply("," + with).digest()).isEqualTo(plain.digest());
+  }
+
+  @Test
+  void absentNamesDoNotCountTowardTheLimits() {
+    String attributes = names(32).replace("{", "{\"no\":null,\"none\":[],");
+    assertThat(post(",\"attributes\":" + attributes).record())
+        .isEqualTo(post(",\"attributes\":" + names(32)).record());
+    assertThat(subscribe(",\"where\":" + names(8).replace("{", "{\"no\":null,")).record())
+        .isEqualTo(subscribe(",\"where\":" + names(8)).record());
   }
 
   @Test
