@@ -71,6 +71,9 @@ final class StandInSite implements Destination {
 
     @Option(names = "--dry-run")
     boolean dryRun;
+
+    @Option(names = "--token")
+    @Nullable String token;
   }
 
   StandInSite(Path folder) {
@@ -97,7 +100,7 @@ final class StandInSite implements Destination {
       Import job =
           command.reading.replacing(
               command.load,
-              null,
+              command.token,
               command.dryRun ? new DryRun() : this,
               new PrintWriter(out),
               new PrintWriter(err));
