@@ -144,7 +144,8 @@ final class PeerStore {
         write(members.getFirst(), released);
       }
       long term = Math.max(ratis.term(), log.end().term());
-      Standing standing = new Standing(peer, term, log.end(), members, descent);
+      boolean wasAlone = configuration != null && growsFrom(peer, configuration);
+      Standing standing = new Standing(peer, term, log.end(), members, descent, wasAlone);
       Peer founder = standing.isJustRestored() ? restoredFounder(cluster) : peer;
       if (founder.id().equals(peer.id()) && !founder.equals(peer)) {
         // It has moved before any log named its members, which then come from the cluster file.
@@ -157,6 +158,11 @@ final class PeerStore {
       cluster = ClusterId.UNKNOWN;
       return Standing.EMPTY;
     }
+  }
+
+  private static boolean growsFrom(Peer sole, LogEntryProto configuration) {
+    var old = configuration.getConfigurationEntry().getOldPeersList();
+    return old.size() == 1 && old.getFirst().getId().equals(sole.raftId().toByteString());
   }
 
   /** Whether {@link #goOnAlone} made this entry, and nothing has followed from it yet. */

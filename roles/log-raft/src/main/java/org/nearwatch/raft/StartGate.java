@@ -35,7 +35,7 @@ final class StartGate {
    * A forgotten entry that was committed is on another node too. So the best log of all is the
    * floor, and nobody votes for a candidate below the floor. The node hands the floor to the others
    * before it starts, since Ratis cannot be kept from standing and counting its own vote. A sole
-   * member needs no other vote, so it does not start below the floor at all.
+   * member needs no other vote, even while a second joins, so it does not start below the floor.
    *
    * That takes every node's answer. Of five, one may be silent if the other three give a Cover, so
    * that no entry rests on this node. The silent one may still count a forgotten vote, but it needs
@@ -207,8 +207,7 @@ final class StartGate {
             .findAny()
             .orElse(covering);
     boolean wouldElectItself =
-        own.members().equals(Collections.singletonList(own.peer()))
-            && own.end().isBefore(best.countedEnd());
+        own.needsNoVote() && own.end().isBefore(best.countedEnd());
     String unfit = null;
     if (own.peer() == null) {
       unfit = "the disk is empty";
@@ -217,7 +216,8 @@ final class StartGate {
     } else if (!own.descent().equals(descent) || !best.members().contains(own.peer())) {
       unfit = "this disk's peer is not a member";
     } else if (leader != null
-        && (wouldElectItself || leader.askerAcknowledged() > own.end().index())) {
+        && ((wouldElectItself && !isOneOfTwo(own, leader.standing()))
+            || leader.askerAcknowledged() > own.end().index())) {
       unfit = "the disk lacks entries that it acknowledged";
     } else if (wait != null && !canSpareOne(own)) {
       unfit = "the disk is from before the log grew";
@@ -242,6 +242,11 @@ final class StartGate {
   /** Whether the others could let this node pass, with no floor and without hearing them all. */
   boolean expectsCover(Standing own, Map<String, Answer> answers) {
     return canSpareOne(own) && QuorumCheck.isInSight(own.descent().among(answers).values());
+  }
+
+  /** The other could then commit nothing without this peer, not even its replacement. */
+  private static boolean isOneOfTwo(Standing own, Standing log) {
+    return log.members().size() == 2 && log.members().contains(own.peer());
   }
 
   private static boolean canSpareOne(Standing log) {

@@ -34,7 +34,9 @@ final class GateModel {
     /** A node that all answer hands a floor round, without first waiting for a cover. */
     HASTY_FLOOR,
     /** As in Ratis by itself, a candidate gets no vote from a node that has not seen it join. */
-    NO_VOTE_FOR_STRANGERS
+    NO_VOTE_FOR_STRANGERS,
+    /** The gate takes a sole member to need votes as soon as a second one begins to join. */
+    SOLE_MEMBERS_ONLY
   }
 
   private static final int PHASES = 30;
@@ -46,6 +48,7 @@ final class GateModel {
 
   private final SplittableRandom random;
   private final Rules rules;
+  private final boolean recovered;
   private final List<NodeSpec> specs;
   private final PlainRaft.Judge judge;
   private final List<Machine> machines = new ArrayList<>();
@@ -60,10 +63,14 @@ final class GateModel {
   /** How often a node has passed the gate without some other's answer. */
   int passedWithoutAll;
 
-  /** The nodes that are not {@code founders} start on empty disks, so the log grows. */
+  /**
+   * The nodes that are not {@code founders} start on empty disks, so the log grows. One founder is
+   * the survivor of a forced recovery, and disks then also go back to each step of a change of members.
+   */
   GateModel(long seed, Rules rules, int founders, int nodes) {
     random = new SplittableRandom(seed);
     this.rules = rules;
+    recovered = founders == 1;
     specs = LogHost.spec(nodes, 7000, 0, 10).nodes();
     PlainRaft.Log first = GatedNode.foundedBy(specs.subList(0, founders));
     judge = new PlainRaft.Judge(first);
@@ -74,7 +81,7 @@ final class GateModel {
         from.gateLinks.put(to, new Link(from, to));
       }
     }
-    machines.subList(0, founders).forEach(Machine::start);
+    machines.subList(0, recovered ? nodes : founders).forEach(Machine::start);
     if (!calmsDown()) {
       throw new IllegalStateException("the founders elect nobody");
     }
@@ -355,7 +362,8 @@ final class GateModel {
     }
 
     private void tryGate() {
-      StartGate.Verdict verdict = node.tryGate(answersByTheRules(), nowMillis, random.nextLong());
+      StartGate.Verdict verdict =
+          node.tryGate(ownByTheRules(), answersByTheRules(), nowMillis, random.nextLong());
       if (rules == Rules.HASTY_FLOOR && node.raft == null) {
         verdict = node.tryGate(answers, Long.MAX_VALUE / 2, random.nextLong());
       }
@@ -375,6 +383,13 @@ final class GateModel {
       disk.term = Math.max(disk.term, log.end.term());
       kill();
       start();
+    }
+
+    private Standing ownByTheRules() {
+      Standing own = disk.standing();
+      return rules == Rules.SOLE_MEMBERS_ONLY
+          ? new Standing(own.peer(), own.term(), own.end(), own.members(), own.descent())
+          : own;
     }
 
     private Map<String, Answer> answersByTheRules() {
@@ -457,6 +472,9 @@ final class GateModel {
           message,
           rules == Rules.NO_FLOOR ? LogPoint.NONE : node.entrance.floor(),
           fenced ? fence : new Fence());
+      if (recovered && before.log != null && !before.log.config.equals(disk.log.config)) {
+        images.addAll(List.of(before, disk.copy()));
+      }
       if (node.hasJoined()) {
         forgot = false;
         settledMembers = disk.log.config.peers().size();

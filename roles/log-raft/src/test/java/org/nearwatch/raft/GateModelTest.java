@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.api.Test;
 import org.nearwatch.raft.GateModel.Rules;
 
 /** Random histories of the start gate. {@code -Dgate.histories=N} tries more of them. */
@@ -17,7 +18,7 @@ class GateModelTest {
   private static final int HISTORIES = Integer.getInteger("gate.histories", 4000);
 
   @ParameterizedTest
-  @CsvSource({"3, 3", "5, 5", "3, 5"})
+  @CsvSource({"3, 3", "5, 5", "3, 5", "1, 3", "1, 5"})
   void nothingIsLostWhileAMinorityOfTheDisksForgets(int founders, int nodes) {
     int passedWithoutAll = 0;
     for (int seed = 0; seed < HISTORIES; seed++) {
@@ -29,7 +30,7 @@ class GateModelTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3, 3, 1", "5, 5, 2", "3, 5, 1"})
+  @CsvSource({"3, 3, 1", "5, 5, 2", "3, 5, 1", "1, 3, 1"})
   void theLogGoesOnWhateverBecomesOfAMinority(int founders, int nodes, int harmed) {
     for (int seed = 0; seed < HISTORIES; seed++) {
       GateModel model = new GateModel(seed, Rules.REAL, founders, nodes);
@@ -41,6 +42,14 @@ class GateModelTest {
   @EnumSource(names = {"THREE_OF_FOUR", "NO_FENCE", "NO_CATCHING_UP", "NO_FLOOR"})
   void aSimplerGateIsUnsafe(Rules rules) {
     assertThatThrownBy(() -> histories(rules, 5).limit(HISTORIES).forEach(GateModel::harmAll))
+        .isInstanceOf(PlainRaft.UnsafeException.class);
+  }
+
+  @Test
+  void soIsOneThatExpectsASoleMemberToNeedTheVoteOfAJoiner() {
+    LongStream seeds = LongStream.range(0, HISTORIES);
+    assertThatThrownBy(
+            () -> seeds.forEach(seed -> new GateModel(seed, Rules.SOLE_MEMBERS_ONLY, 1, 3).harmAll()))
         .isInstanceOf(PlainRaft.UnsafeException.class);
   }
 

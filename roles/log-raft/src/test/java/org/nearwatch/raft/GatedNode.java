@@ -56,7 +56,11 @@ final class GatedNode {
 
   /** Starts if the gate lets it. Any other verdict is the caller's to carry out. */
   StartGate.Verdict tryGate(Map<String, Answer> answers, long nowMillis, long random) {
-    Standing own = disk.standing();
+    return tryGate(disk.standing(), answers, nowMillis, random);
+  }
+
+  /** The same, with a gate that takes the disk to say {@code own}. */
+  StartGate.Verdict tryGate(Standing own, Map<String, Answer> answers, long nowMillis, long random) {
     ClusterId cluster = disk.peer == null ? ClusterId.UNKNOWN : CLUSTER;
     StartGate.Verdict decided =
         entrance.gate().decide(own, cluster, HeldWrites.NONE, answers, Set.of());

@@ -25,6 +25,11 @@ final class PlainRaft {
           : Stream.concat(peers.stream(), old.stream()).distinct().toList();
     }
 
+    /** Ratis's one departure from the paper: a sole member goes on winning while a second joins. */
+    boolean electsWithoutVotes(Peer candidate) {
+      return (old.isEmpty() ? peers : old).equals(List.of(candidate));
+    }
+
     boolean isQuorum(Predicate<Peer> agrees) {
       return isMost(peers, agrees) && (old.isEmpty() || isMost(old, agrees));
     }
@@ -82,7 +87,7 @@ final class PlainRaft {
     Standing standing() {
       return log == null
           ? new Standing(peer, term, LogPoint.NONE, List.of(), Descent.FIRST)
-          : new Standing(peer, term, log.end, log.config.all(), Descent.FIRST);
+          : new Standing(peer, term, log.end, log.config.all(), Descent.FIRST, log.config.old().equals(List.of(peer)));
     }
   }
 
@@ -189,6 +194,9 @@ final class PlainRaft {
       disk.votedFor = disk.peer;
       votes.add(disk.peer);
       disk.log.config.all().forEach(peer -> send(Kind.CANVASS, peer, disk.log));
+      if (disk.log.config.electsWithoutVotes(disk.peer)) {
+        lead();
+      }
     }
   }
 
@@ -290,6 +298,9 @@ final class PlainRaft {
   private void append(Config config, byte[] data) {
     disk.log = new Log(disk.log, disk.term, config, data);
     acknowledged.put(disk.peer, disk.log.end.index());
+    if (config.isQuorum(disk.peer::equals)) {
+      count(disk.peer, disk.log);
+    }
   }
 
   private void send(Kind kind, Peer to, Log log) {
