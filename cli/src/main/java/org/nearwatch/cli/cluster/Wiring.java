@@ -156,6 +156,7 @@ record Wiring(
     claim.announce(
         status -> {
           measured.report(status);
+          runtime.reportFolder(status);
           if (self.role() == Role.LOG) {
             cluster.settings().report(status);
           }

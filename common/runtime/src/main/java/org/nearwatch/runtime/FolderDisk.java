@@ -43,6 +43,7 @@ public final class FolderDisk implements Disk, Closeable {
 
   private final Path folder;
   private final FileStore store;
+  private final FailedDeletes failedDeletes = new FailedDeletes();
 
   /** Null if it only reads. */
   private final @Nullable FileChannel lock;
@@ -81,22 +82,38 @@ public final class FolderDisk implements Disk, Closeable {
   public DiskFile open(String name) throws IOException {
     return new ChannelFile(
         FileChannel.open(
-            folder.resolve(name), lock == null ? Set.of(READ) : Set.of(CREATE, READ, WRITE)));
+            use(name), lock == null ? Set.of(READ) : Set.of(CREATE, READ, WRITE)));
   }
 
   @Override
   public void rename(String from, String to) throws IOException {
-    Files.move(folder.resolve(from), folder.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+    Files.move(use(from), use(to), StandardCopyOption.ATOMIC_MOVE);
   }
 
   @Override
   public void link(String existing, String added) throws IOException {
-    Files.createLink(folder.resolve(added), folder.resolve(existing));
+    Files.createLink(use(added), use(existing));
+  }
+
+  private Path use(String name) {
+    Path file = folder.resolve(name);
+    failedDeletes.cancel(file);
+    return file;
   }
 
   @Override
   public void delete(String name) throws IOException {
-    Files.deleteIfExists(folder.resolve(name));
+    Path file = folder.resolve(name);
+    try {
+      Files.deleteIfExists(file);
+    } catch (IOException e) {
+      failedDeletes.note(file, e);
+      throw e;
+    }
+  }
+
+  FailedDeletes failedDeletes() {
+    return failedDeletes;
   }
 
   @Override

@@ -15,16 +15,22 @@ import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
+import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.wire.FormatLevel;
 
 /** The loop, network and disk of one node. */
 public final class NodeRuntime implements AutoCloseable {
+  /** Small beside the least {@code erase_seconds}. */
+  private static final long DELETE_AGAIN_MILLIS = 1000;
+
   private final EventLoopAdapter loop;
   private final TcpNetwork network;
   private final FormatLevel level;
   private final ClusterMembership membership;
   private final FolderDisk disk;
   private final @Nullable LinkSecurity security;
+  private boolean deleting;
 
   /**
    * Locks the folder, unless it is of a later format level. With keys, every link is mutual TLS.
@@ -39,6 +45,28 @@ public final class NodeRuntime implements AutoCloseable {
     disk = new FolderDisk(folder);
     loop = new EventLoopAdapter(fatal);
     network = new TcpNetwork(loop, security, membership);
+    loop.execute(() -> loop.every(DELETE_AGAIN_MILLIS, this::deleteAgain));
+  }
+
+  private void deleteAgain() {
+    if (!deleting && !disk.failedDeletes().isEmpty()) {
+      deleting = true;
+      loop.offloadChore(
+          () -> {
+            disk.failedDeletes().retry();
+            return disk;
+          },
+          _ -> deleting = false,
+          _ -> deleting = false);
+    }
+  }
+
+  /** Adds what is wrong with the folder, whatever the node's role. */
+  public void reportFolder(NodeStatus.Builder status) {
+    String cause = disk.failedDeletes().lastingCause();
+    if (cause != null) {
+      status.trouble(Trouble.Harm.AT_RISK, Trouble.cannotDelete(cause));
+    }
   }
 
   /**

@@ -277,6 +277,13 @@ final class PeerStore {
     }
   }
 
+  /** Deletes what is left before the start of a peer's log, unless that peer has been given up. */
+  synchronized void deletePurged(Peer by, long startIndex) throws IOException {
+    if (by.equals(peer)) {
+      ratis.deleteBefore(Math.min(startIndex, released.index() + 1));
+    }
+  }
+
   /**
    * Notes an operator's word that these nodes are gone for good. A feed is enough to go on from, so
    * one that has no peer is given one, in a log of its own. A node that lost its source while it

@@ -32,6 +32,10 @@ import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.log.LogPoint;
 import org.slf4j.Logger;
+import java.nio.file.DirectoryStream;
+import java.nio.file.DirectoryIteratorException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -43,6 +47,7 @@ final class RatisFiles {
   private static final Logger LOG = LoggerFactory.getLogger(RatisFiles.class);
   private static final String TERM = "term";
   private static final String VOTED_FOR = "votedFor";
+  private static final Pattern SEGMENT = Pattern.compile("log_(?:inprogress_)?(\\d+)(?:-\\d+)?");
 
   /**
    * What was found of the log.
@@ -244,6 +249,23 @@ final class RatisFiles {
     List<LogSegmentPath> all = segments();
     for (int at = 1; at < all.size() && firstIndex(all.get(at)) <= released.index() + 1; at++) {
       Files.delete(all.get(at - 1).getPath());
+    }
+  }
+
+  /**
+   * Deletes the segments that begin before an index. Ratis forgets a segment before it deletes it,
+   * and passes over a failure to. It may be called while Ratis writes.
+   */
+  void deleteBefore(long index) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(current)) {
+      for (Path file : files) {
+        Matcher name = SEGMENT.matcher(file.getFileName().toString());
+        if (name.matches() && Long.parseLong(name.group(1)) < index) {
+          Files.deleteIfExists(file);
+        }
+      }
+    } catch (DirectoryIteratorException e) {
+      throw e.getCause();
     }
   }
 

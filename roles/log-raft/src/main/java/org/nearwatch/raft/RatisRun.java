@@ -406,6 +406,16 @@ final class RatisRun {
     return Math.min(old, store.released().index());
   }
 
+  /** Deletes what earlier purges have left, and says why if it cannot. It may block. */
+  @Nullable String finishPurges() {
+    try {
+      store.deletePurged(peer, division.getRaftLog().getStartIndex());
+      return null;
+    } catch (IOException e) {
+      return e.toString();
+    }
+  }
+
   /** Has Ratis drop the segments that {@link Relay#allowPurge} has named. */
   CompletableFuture<RaftClientReply> purge() throws IOException {
     return server.snapshotManagementAsync(

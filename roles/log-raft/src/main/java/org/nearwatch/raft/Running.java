@@ -16,6 +16,7 @@ import org.nearwatch.core.io.Loop;
 import org.nearwatch.log.FeedSpan;
 import org.nearwatch.log.LogPoint;
 import org.slf4j.Logger;
+import org.nearwatch.core.cluster.Trouble;
 import org.slf4j.LoggerFactory;
 
 /** What a log node does while its Ratis server runs. Confined to the loop. */
@@ -77,6 +78,9 @@ final class Running {
   private boolean swapping;
   private boolean releasing;
 
+  /** Set off the loop. */
+  private volatile @Nullable String undeleted;
+
   /** {@code joinPoint} is at or past all that was committed when this run began. */
   Running(Loop loop, Executor control, RatisRun ratis, PeerStore store, LogPoint joinPoint) {
     this.loop = loop;
@@ -133,6 +137,7 @@ final class Running {
     releasing = true;
     loop.offload(
         () -> {
+          undeleted = ratis.finishPurges();
           store.release(ratis.peer(), point);
           return ratis.unneededIndex();
         },
@@ -144,6 +149,12 @@ final class Running {
           }
         },
         _ -> releasing = false);
+  }
+
+  /** Says so if a purged segment has outlasted a second try to delete it. */
+  @Nullable String undeletedSegments() {
+    String cause = undeleted;
+    return cause == null ? null : Trouble.cannotDelete(cause);
   }
 
   /** The last span is kept, since mending the feed may need a node that waits to hear of it. */

@@ -37,6 +37,15 @@ class RatisFilesTest {
   }
 
   @Test
+  void onlySegmentsBeforeTheLogsStartAreDeleted() throws IOException {
+    Files.createFile(current.resolve("log_inprogress_5"));
+    Files.createFile(current.resolve("log_inprogress_30"));
+
+    files.deleteBefore(20);
+    assertThat(current.toFile().list()).containsOnly("log_20-29", "log_inprogress_30");
+  }
+
+  @Test
   void trapASegmentThatCannotBeReadDoesNotPassForOneThatEnds() throws IOException {
     Files.createDirectory(current.resolve("log_30-39"));
 

@@ -24,6 +24,13 @@ public record Trouble(Harm harm, String words) {
     PASSING
   }
 
+  /** The words for a node that has failed more than once to delete a file. */
+  public static String cannotDelete(String cause) {
+    return "it cannot delete a file, which may hold removed posts, and keeps trying: mend or replace its disk ("
+        + cause
+        + ")";
+  }
+
   void write(WireWriter out) {
     out.u8(harm.ordinal()).string(words);
   }
