@@ -46,7 +46,7 @@ public final class BackupCommand implements Callable<Integer> {
     ClusterSpec cluster = description.toSpec();
     List<NodeSpec> logs = cluster.withRole(Role.LOG);
     Keys keys = options.keys(cluster);
-    try (Stream<Path> present = Files.list(Durably.createDirectories(backup))) {
+    try (Stream<Path> present = Files.list(Durably.createPrivate(backup))) {
       if (present.anyMatch(entry -> !entry.endsWith("lost+found"))) {
         throw new IOException(backup + " is not empty; give each backup a folder of its own");
       }

@@ -43,7 +43,7 @@ final class Machine {
     ClusterFile file = layout.describeFor(dir);
     ClusterSpec cluster = file.toSpec();
     check(cluster.nodes(), keys);
-    Durably.createDirectories(dir);
+    Durably.createPrivate(dir);
     ClusterFile.writeJson(description, file);
     Files.deleteIfExists(dir.resolve(CarriedSettings.RESTORED));
     NodeProcesses processes = start(dir, description, cluster, cluster.nodes(), keys);

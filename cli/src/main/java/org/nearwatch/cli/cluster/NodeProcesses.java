@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.runtime.Durably;
+import org.nearwatch.runtime.OwnerOnly;
 import org.nearwatch.runtime.ProcessFigures;
 
 /** The processes of one machine's nodes, each a JVM like this one. */
@@ -44,9 +45,9 @@ final class NodeProcesses {
     if (stopping) {
       return;
     }
-    Durably.createDirectories(dir.resolve("logs"));
+    OwnerOnly.folder(Durably.createPrivate(dir).resolve("logs"));
     for (NodeSpec node : nodes) {
-      Path nodeDir = Files.createDirectories(dir.resolve(node.name()));
+      Path nodeDir = Durably.createPrivate(dir.resolve(node.name()));
       List<String> command = jvm(node.role(), nodes);
       command.addAll(List.of("node", "--cluster", description.toString()));
       command.addAll(List.of("--name", node.name(), "--dir", nodeDir.toString()));

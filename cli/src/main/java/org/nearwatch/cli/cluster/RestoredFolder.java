@@ -12,6 +12,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.nearwatch.runtime.Durably;
+import org.nearwatch.runtime.OwnerOnly;
 import org.nearwatch.runtime.LevelMark;
 
 /**
@@ -51,7 +52,7 @@ record RestoredFolder(
 
   /** From now on no node starts on the folder, until it is finished. */
   static void begin(Path folder) throws IOException {
-    Durably.createDirectories(folder.resolve(DRAFT));
+    OwnerOnly.folder(Durably.createPrivate(folder).resolve(DRAFT));
   }
 
   /** Whether a run that was cut short has finished this folder, and no node has changed it. */

@@ -34,6 +34,7 @@ import org.nearwatch.runtime.Niceness;
 import org.nearwatch.runtime.NodeRuntime;
 import org.nearwatch.runtime.ProcessFigures;
 import org.nearwatch.store.StoreNode;
+import org.nearwatch.runtime.OwnerOnly;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -55,6 +56,9 @@ record Wiring(
     LogAddresses logs = new LogAddresses(cluster);
     NameClaim claim = claimName(runtime, logs, fatal);
     boolean isNew = FolderOwner.claim(dir, self.name());
+    if (self.role() == Role.LOG) {
+      OwnerOnly.folder(RaftLogNode.ratisFolder(dir));
+    }
     Node node = runtime.start(env -> boot(logs.followedIn(env)));
     runtime.listen(self);
     if (node instanceof GatewayNode gateway) {

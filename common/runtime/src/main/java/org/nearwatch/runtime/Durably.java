@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileAttribute;
 import java.util.Objects;
 
 /** Work on files outside a node's {@code Disk} that a power cut must not undo. */
@@ -26,23 +27,37 @@ public final class Durably {
   public static Path createDirectories(Path folder) throws IOException {
     if (!Files.isDirectory(folder)) {
       createDirectories(parent(folder));
-      try {
-        Files.createDirectories(folder);
-      } catch (FileAlreadyExistsException e) {
-        // It says so too of a folder at which the disk fails to look. This names that failure.
-        if (!Files.readAttributes(folder, BasicFileAttributes.class).isDirectory()) {
-          throw e;
-        }
-      }
-      sync(parent(folder));
+      create(folder);
     }
     return folder;
   }
 
-  /** Replaces a file in one step, so that neither a reader nor a power cut finds half of it. */
+  /** The same, but if the folder itself is new, it is for its owner alone. */
+  public static Path createPrivate(Path folder) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      createDirectories(parent(folder));
+      create(folder, OwnerOnly.FOLDER);
+    }
+    return folder;
+  }
+
+  private static void create(Path folder, FileAttribute<?>... mode) throws IOException {
+    try {
+      Files.createDirectories(folder, mode);
+    } catch (FileAlreadyExistsException e) {
+      // It says so too of a folder at which the disk fails to look. This names that failure.
+      if (!Files.readAttributes(folder, BasicFileAttributes.class).isDirectory()) {
+        throw e;
+      }
+    }
+    sync(parent(folder));
+  }
+
+  /** Replaces a file in one step, so that neither a reader nor a power cut finds half of it. Only its owner can read it. */
   public static void replace(Path file, String text) throws IOException {
     Path draft = file.resolveSibling(file.getFileName() + ".tmp");
-    sync(Files.writeString(draft, text));
+    Files.deleteIfExists(draft);
+    sync(Files.writeString(Files.createFile(draft, OwnerOnly.FILE), text));
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     sync(parent(file));
   }

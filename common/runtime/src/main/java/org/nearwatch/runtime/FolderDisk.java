@@ -49,7 +49,7 @@ public final class FolderDisk implements Disk, Closeable {
   private final @Nullable FileChannel lock;
 
   public FolderDisk(Path nodeFolder) throws IOException {
-    folder = Durably.createDirectories(nodeFolder.toAbsolutePath().resolve("files"));
+    folder = OwnerOnly.folder(Durably.createPrivate(nodeFolder.toAbsolutePath()).resolve("files"));
     store = Files.getFileStore(folder);
     lock = FileChannel.open(nodeFolder.resolve("lock"), CREATE, WRITE);
     if (lock.tryLock() == null) {

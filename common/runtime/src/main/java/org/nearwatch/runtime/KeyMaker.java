@@ -5,7 +5,6 @@ import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -50,7 +49,7 @@ public final class KeyMaker {
   public static Keys make(Path folder, Collection<String> apiHosts) throws IOException {
     Path parent = Durably.createDirectories(folder.toAbsolutePath().resolve("..").normalize());
     Files.createDirectory(
-        folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        folder, OwnerOnly.FOLDER);
     Keys keys = new Keys(folder);
     try {
       new KeyMaker().fill(keys, apiHosts);
@@ -144,7 +143,7 @@ public final class KeyMaker {
 
   private static void write(Path file, String text) throws IOException {
     Files.createFile(
-        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        file, OwnerOnly.FILE);
     Durably.sync(Files.writeString(file, text));
   }
 }

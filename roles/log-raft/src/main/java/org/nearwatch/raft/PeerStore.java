@@ -62,7 +62,7 @@ final class PeerStore {
     this.name = name;
     this.disk = disk;
     this.founders = founders;
-    ratis = new RatisFiles(folder.resolve("raft"));
+    ratis = new RatisFiles(RaftLogNode.ratisFolder(folder));
   }
 
   RatisFiles ratisFiles() {

@@ -47,12 +47,17 @@ public final class RaftLogNode implements Node, Closeable {
     return new RaftLogNode(node, started.getFirst());
   }
 
+  /** The folder that Ratis keeps in a node's. If it is missing, it is made when first needed. */
+  public static Path ratisFolder(Path folder) {
+    return folder.resolve("raft");
+  }
+
   /**
    * Throws if this release cannot replay what 0.1.0 left in a node's folder. Call it before
    * anything changes the folder. It only reads, and blocks.
    */
   public static void requireReplayable(Disk disk, Path folder) throws IOException {
-    OldTail.requireReplayable(disk, new RatisFiles(folder.resolve("raft"))::dataAfter);
+    OldTail.requireReplayable(disk, new RatisFiles(ratisFolder(folder))::dataAfter);
   }
 
   @Override

@@ -85,9 +85,16 @@ final class RatisFiles {
     return root;
   }
 
+  /** The root stays, and so keeps its mode. */
   void deleteAll() throws IOException {
-    FileUtils.deleteFully(root);
-    sync(Objects.requireNonNull(root.toAbsolutePath().getParent()));
+    if (Files.isDirectory(root)) {
+      try (Stream<Path> entries = Files.list(root)) {
+        for (Path entry : entries.toList()) {
+          FileUtils.deleteFully(entry);
+        }
+      }
+      sync(root);
+    }
   }
 
   /** The term on disk. A damaged record counts as an old one, which the gate makes good. */
