@@ -32,6 +32,9 @@ import org.nearwatch.placement.cost.CostCause;
 import org.nearwatch.placement.meter.LoadReport;
 import org.nearwatch.placement.meter.SplitOffer;
 import org.slf4j.Logger;
+import org.nearwatch.core.cluster.Setting;
+import org.nearwatch.core.cluster.Settings;
+import org.nearwatch.core.cluster.Trouble;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -55,6 +58,7 @@ public final class PlannerNode implements Node {
 
   private final Env env;
   private final String name;
+  private final Settings settings;
   private final Planner planner;
   private final PlanFollower plans;
   private final RosterClient rosters;
@@ -72,6 +76,7 @@ public final class PlannerNode implements Node {
   public PlannerNode(Env env, ClusterSpec cluster, NodeSpec self) {
     this.env = env;
     name = self.name();
+    settings = cluster.settings();
     planner = new Planner(cluster, name, PlannerRules.of(cluster.settings()));
     plans = new PlanFollower(env, cluster.logAddresses(), this::dialMatchers);
     rosters = new RosterClient(env, cluster);
@@ -197,6 +202,15 @@ public final class PlannerNode implements Node {
         .figure("copies_added_total", copiesAdded);
     for (CostCause cause : CostCause.ALL) {
       status.figure("price_" + cause.label() + "_seconds", planner.model().seconds(cause));
+    }
+    Long wanted = settings.overrides().get(Setting.STORE_SHARDS);
+    int shards = plans.plan().shards().size();
+    if (wanted != null && plans.plan().hasStore() && wanted != shards) {
+      status.trouble(
+          Trouble.Harm.AT_RISK,
+          ("store_shards is set to %d, but the store was made with %d, and neither a restart nor a"
+                  + " restore changes that: set it to %2$d")
+              .formatted(wanted, shards));
     }
   }
 
