@@ -40,6 +40,10 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Keys;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
+import org.apache.ratis.util.ExitUtils;
+import org.nearwatch.core.io.Address;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
 import org.nearwatch.log.LogPoint;
 
 /**
@@ -113,7 +117,7 @@ final class RatisRun {
             .setThreadGroup(RatisThreads.GROUP)
             .build();
     dialBy(whereabouts);
-    server.start();
+    start(whereabouts.find(peer).address());
     division = server.getDivision(RatisSettings.GROUP);
     evictor = takeEvictor(division.getRaftLog());
     Shortcuts.answerAfterSync(division, relay.data());
@@ -122,6 +126,20 @@ final class RatisRun {
     elections = new Elections(division);
     guard.tell(elections);
     elections.start();
+  }
+
+  /** Ratis would end the process if it cannot listen, which looks like an operator's signal. */
+  private void start(Address address) throws IOException {
+    ExitUtils.disableSystemExit();
+    try {
+      server.start();
+    } catch (ExitUtils.ExitException e) {
+      server.close();
+      throw new IllegalStateException(
+          "%s cannot listen on %s (%s); a log node needs the %d ports after its own for Raft"
+              .formatted(peer.name(), address, Throwables.getRootCause(e).getMessage(), NodeSpec.LOG_PORTS - 1),
+          e);
+    }
   }
 
   /**
