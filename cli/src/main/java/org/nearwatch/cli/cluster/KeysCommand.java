@@ -13,6 +13,7 @@ import org.nearwatch.core.cluster.Role;
 import org.nearwatch.runtime.KeyMaker;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import org.nearwatch.core.io.Address;
 import picocli.CommandLine.Parameters;
 
 /** Makes the secrets of a cluster. */
@@ -30,11 +31,12 @@ public final class KeysCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Set<String> hosts = new LinkedHashSet<>(List.of("localhost", "127.0.0.1"));
-    for (String host : apiHosts) {
+    for (String given : apiHosts) {
+      String host = Address.bare(given);
       if (!host.matches("(\\*\\.)?[\\w.-]+|[\\p{XDigit}.]*(:[\\p{XDigit}.]*){2,}")) {
         throw new IllegalArgumentException(
             "--api-host must be a host name or an IP address, with no scheme or port, got \"%s\""
-                .formatted(host));
+                .formatted(given));
       }
       hosts.add(host);
     }

@@ -22,6 +22,7 @@ import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.gateway.access.Certificates;
 import org.nearwatch.gateway.access.TokenFile;
+import org.nearwatch.core.io.Address;
 import org.nearwatch.runtime.Durably;
 
 /** Starts the nodes of one machine, which stop when this process does. */
@@ -118,7 +119,7 @@ final class Machine {
   private static List<String> urls(ClusterSpec cluster, @Nullable Path keys) {
     String scheme = keys == null ? "http://" : "https://";
     return cluster.withRole(Role.GATEWAY).stream()
-        .map(gateway -> scheme + gateway.address().host() + ":" + gateway.httpPort())
+        .map(gateway -> scheme + new Address(gateway.address().host(), gateway.httpPort()).authority())
         .toList();
   }
 

@@ -46,7 +46,7 @@ class ClusterFileTest {
         "one:7900 | one | an address must be host:port",
         "two:7800 | log_b:7800 | the address of the log node b needs",
         "two:7800 | rack.2b:7800 | got \"rack.2b\"",
-        "two:7800 | [::1]:7800 | without brackets",
+        "two:7800 | [two]:7800 | got \"[two]\"",
         "two:7800 | unix:7800 | got \"unix\"",
         "gateway | log | a cluster has 3 or 5 log nodes, got 4",
         "gateway | proxy | role must be",
@@ -65,6 +65,12 @@ class ClusterFileTest {
       })
   void aMistakeIsNamed(String right, String wrong, String message) {
     assertThatThrownBy(() -> read(GOOD.replace(right, wrong))).hasMessageContaining(message);
+  }
+
+  @Test
+  void anIpv6AddressIsTheSameInBrackets() throws IOException {
+    assertThat(read(GOOD.replace("one:", "[fd00::2]:")).toSpec().nodes())
+        .isEqualTo(read(GOOD.replace("one:", "fd00::2:")).toSpec().nodes());
   }
 
   @ParameterizedTest

@@ -61,9 +61,7 @@ record Peer(String id, Address address) {
   }
 
   static Peer of(RaftPeer peer) {
-    Address address = Address.parse(peer.getAddress());
-    String host = address.host().replace("[", "").replace("]", "");
-    return new Peer(peer.getId().toString(), new Address(host, address.port()));
+    return new Peer(peer.getId().toString(), Address.parse(peer.getAddress()));
   }
 
   String name() {
@@ -79,8 +77,7 @@ record Peer(String id, Address address) {
   }
 
   RaftPeer toRaft() {
-    String host = address.host().contains(":") ? "[" + address.host() + "]" : address.host();
-    return RaftPeer.newBuilder().setId(id).setAddress(host + ":" + address.port()).build();
+    return RaftPeer.newBuilder().setId(id).setAddress(address.authority()).build();
   }
 
   void write(WireWriter out) {

@@ -16,13 +16,23 @@ public record Address(String host, int port) {
     }
   }
 
-  /** Reads {@code host:port}. */
+  /** Reads {@code host:port}. An IPv6 address may be in brackets. */
   public static Address parse(String text) {
     int colon = text.lastIndexOf(':');
     if (colon < 0 || !text.substring(colon + 1).matches("\\d{1,5}")) {
       throw new IllegalArgumentException("an address must be host:port, got " + text);
     }
-    return new Address(text.substring(0, colon), Integer.parseInt(text.substring(colon + 1)));
+    return new Address(bare(text.substring(0, colon)), Integer.parseInt(text.substring(colon + 1)));
+  }
+
+  /** A host without the brackets that an IPv6 address may have. */
+  public static String bare(String host) {
+    return host.matches("\\[.*:.*]") ? host.substring(1, host.length() - 1) : host;
+  }
+
+  /** As in a URL, with an IPv6 address in brackets. */
+  public String authority() {
+    return (host.contains(":") ? "[" + bare(host) + "]" : host) + ":" + port;
   }
 
   /** Whether it is spelled as an address of the caller's own machine. No name is looked up. */
