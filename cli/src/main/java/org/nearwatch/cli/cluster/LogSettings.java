@@ -1,12 +1,10 @@
 package org.nearwatch.cli.cluster;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.Keys;
@@ -17,6 +15,7 @@ import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.cluster.RosterClient;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.runtime.NodeRuntime;
+import org.nearwatch.runtime.Durably;
 import org.slf4j.LoggerFactory;
 
 /** Gets the log nodes' settings for a node that has no cluster file. */
@@ -28,12 +27,11 @@ final class LogSettings {
 
   private LogSettings() {}
 
-  static Settings await(ClusterSpec cluster, NodeSpec self, @Nullable Keys keys)
+  static Settings await(ClusterSpec cluster, NodeSpec self, Path dir, @Nullable Keys keys)
       throws IOException {
     LoggerFactory.getLogger(LogSettings.class).info("asking the log nodes for the settings");
     var heard = new CompletableFuture<Settings>();
-    Path scratch = Files.createTempDirectory("nearwatch");
-    try (var runtime = new NodeRuntime(scratch, keys, heard::completeExceptionally)) {
+    try (var runtime = NodeRuntime.reading(Durably.createPrivate(dir), keys, heard::completeExceptionally)) {
       runtime.start(
           env -> {
             var rosters = new RosterClient(env, cluster);
@@ -45,8 +43,6 @@ final class LogSettings {
                 Settings.DEFAULTS, LOG_NODES_PATIENCE_SECONDS, TimeUnit.SECONDS);
       }
       return heard.join();
-    } finally {
-      FileUtils.deleteQuietly(scratch.toFile());
     }
   }
 

@@ -104,7 +104,7 @@ public final class NodeCommand implements Callable<Integer> {
     Thread.setDefaultUncaughtExceptionHandler((_, cause) -> stop(cause));
     Keys keys = keys(keysDir, self);
     if (clusterFile == null) {
-      cluster = new ClusterSpec(cluster.nodes(), LogSettings.await(cluster, self, keys));
+      cluster = new ClusterSpec(cluster.nodes(), LogSettings.await(cluster, self, dir, keys));
     }
     new Wiring(cluster, self, dir, keys, file.allowedOrigins()).start(NodeCommand::stop, null);
     // Every other end halts, and has given its reason.

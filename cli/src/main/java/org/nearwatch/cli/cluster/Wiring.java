@@ -57,7 +57,7 @@ record Wiring(
     NameClaim claim = claimName(runtime, logs, fatal);
     boolean isNew = FolderOwner.claim(dir, self.name());
     if (self.role() == Role.LOG) {
-      OwnerOnly.folder(RaftLogNode.ratisFolder(dir));
+      RaftLogNode.unpackLibrariesIn(OwnerOnly.folder(RaftLogNode.ratisFolder(dir)));
     }
     Node node = runtime.start(env -> boot(logs.followedIn(env)));
     runtime.listen(self);

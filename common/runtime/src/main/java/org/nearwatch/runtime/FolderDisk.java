@@ -67,7 +67,7 @@ public final class FolderDisk implements Disk, Closeable {
   }
 
   /** A disk that takes no lock, and opens files only to read them. */
-  public static Disk reading(Path nodeFolder) throws IOException {
+  public static FolderDisk reading(Path nodeFolder) throws IOException {
     return new FolderDisk(nodeFolder.resolve("files"), Files.getFileStore(nodeFolder));
   }
 

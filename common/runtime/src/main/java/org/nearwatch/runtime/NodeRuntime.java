@@ -39,13 +39,27 @@ public final class NodeRuntime implements AutoCloseable {
    */
   public NodeRuntime(Path folder, @Nullable Keys keys, Consumer<Throwable> fatal)
       throws IOException {
-    security = keys == null ? null : new LinkSecurity(keys);
-    level = LevelMark.open(folder);
+    this(security(keys), LevelMark.open(folder), new FolderDisk(folder), fatal);
+  }
+
+  private NodeRuntime(@Nullable LinkSecurity security, FormatLevel level, FolderDisk disk, Consumer<Throwable> fatal) {
+    this.security = security;
+    this.level = level;
+    this.disk = disk;
     membership = new ClusterMembership(level);
-    disk = new FolderDisk(folder);
     loop = new EventLoopAdapter(fatal);
     network = new TcpNetwork(loop, security, membership);
     loop.execute(() -> loop.every(DELETE_AGAIN_MILLIS, this::deleteAgain));
+  }
+
+  /** For logic that only asks other nodes. It neither locks the folder nor writes to it. */
+  public static NodeRuntime reading(Path folder, @Nullable Keys keys, Consumer<Throwable> fatal)
+      throws IOException {
+    return new NodeRuntime(security(keys), FormatLevel.ofThisRelease(), FolderDisk.reading(folder), fatal);
+  }
+
+  private static @Nullable LinkSecurity security(@Nullable Keys keys) throws IOException {
+    return keys == null ? null : new LinkSecurity(keys);
   }
 
   private void deleteAgain() {

@@ -52,6 +52,11 @@ public final class RaftLogNode implements Node, Closeable {
     return folder.resolve("raft");
   }
 
+  /** For the whole process, before any node starts. The system's folder may be read-only. */
+  public static void unpackLibrariesIn(Path folder) {
+    System.setProperty("org.apache.ratis.thirdparty.io.netty.native.workdir", folder.toString());
+  }
+
   /**
    * Throws if this release cannot replay what 0.1.0 left in a node's folder. Call it before
    * anything changes the folder. It only reads, and blocks.
