@@ -39,6 +39,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
+import java.nio.file.Path;
 import picocli.CommandLine.UnmatchedArgumentException;
 
 /** The entry point. */
@@ -106,6 +107,7 @@ public final class Main {
     (named.isEmpty() ? COMMANDS : named).forEach(main::addSubcommand);
     more.forEach(main::addSubcommand);
     return main.setCaseInsensitiveEnumValuesAllowed(true)
+        .registerConverter(Path.class, LocalPath::parse)
         .setExpandAtFiles(false)
         .setParameterExceptionHandler(Main::explainUsage)
         .setExecutionExceptionHandler((failure, command, _) -> explain(failure, command));

@@ -29,6 +29,11 @@ class MainTest {
         "keys DIR/keys --api-host localhost:7700 | 1 | no scheme or port",
         "up --dir DIR --origin localhost | 1 | must be a scheme and a host",
         "node --name log-1 --dir DIR --without log-2,log-3 | 1 | run `nearwatch recover` once",
+        "backup s3://bucket/monday --cluster DIR/c.json | 2 | got a URL that begins with s3://",
+        "backup monday-03:00 --cluster DIR/c.json | 1 | does not exist",
+        "restore DIR --dir file://DIR | 2 | must be a path on this machine",
+        "keys gs://bucket/keys | 2 | must be a path on this machine",
+        "post DIR/posts.csv --runs https://host/runs | 2 | must be a path on this machine",
         "recover --cluster DIR/c.json --name log-1 --dir DIR | 2 | --without",
       })
   void aMistakeGetsAShortAnswer(String command, int status, String message) {
