@@ -200,12 +200,22 @@ final class Rig {
   }
 
   private void startOther(NodeSpec other) {
+    startOther(other, spec);
+  }
+
+  private void startOther(NodeSpec other, ClusterSpec file) {
     Env env = world.node(other.address()).boot();
     PresenceReporter.start(
         env,
-        spec,
+        file,
         other,
-        other.role() == Role.PLANNER ? new PlannerNode(env, spec, other) : this::sayWell);
+        other.role() == Role.PLANNER ? new PlannerNode(env, file, other) : this::sayWell);
+  }
+
+  void restartPlannerWith(Settings settings) {
+    NodeSpec planner = spec.withRole(Role.PLANNER).getFirst();
+    world.node(planner.address()).kill();
+    startOther(planner, new ClusterSpec(spec.nodes(), settings));
   }
 
   /** The log's disks at one moment. */
