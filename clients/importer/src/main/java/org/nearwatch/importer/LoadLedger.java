@@ -1,7 +1,6 @@
 package org.nearwatch.importer;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
 
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -25,6 +24,7 @@ import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipException;
 import org.nearwatch.core.wire.Format;
+import org.nearwatch.runtime.OwnerOnly;
 import org.nearwatch.runtime.Durably;
 
 /**
@@ -91,10 +91,11 @@ final class LoadLedger implements Closeable {
   }
 
   private DataOutputStream beginDraft() throws IOException {
+    Files.createFile(draft, OwnerOnly.FILE);
     var file =
         new DataOutputStream(
             new BufferedOutputStream(
-                new GZIPOutputStream(Files.newOutputStream(draft, CREATE_NEW))));
+                new GZIPOutputStream(Files.newOutputStream(draft))));
     file.writeInt(FORMAT.version());
     return file;
   }

@@ -18,10 +18,10 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Set;
 import java.util.UUID;
+import org.nearwatch.runtime.OwnerOnly;
 import org.nearwatch.core.wire.Format;
 
 /**
@@ -75,10 +75,8 @@ final class RunRecord implements Closeable {
         Files.createDirectories(folder);
       }
       deleteOld(folder);
-      var ownerOnly =
-          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
       return new RunRecord(
-          file, FileChannel.open(file, Set.of(CREATE_NEW, READ, WRITE), ownerOnly));
+          file, FileChannel.open(file, Set.of(CREATE_NEW, READ, WRITE), OwnerOnly.FILE));
     } catch (IOException e) {
       throw unwritable(file, e);
     }
