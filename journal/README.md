@@ -303,6 +303,7 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 
 - [bug-copied-fork-outvotes](bug-copied-fork-outvotes.md): A fork that an emptied node had copied outvoted the sound node.
 - [bug-damaged-members-file](bug-damaged-members-file.md): One flipped bit in the record of the members stopped a log node, or spread.
+- [bug-failed-deletes](bug-failed-deletes.md): Why the disk, and not each caller, tries a failed delete again.
 - [bug-flaky-log-disks](bug-flaky-log-disks.md): Flaky log disks: exits at start, and writes that stopped for 16 to 19 s.
 - [bug-gone-folder-blocks-gate](bug-gone-folder-blocks-gate.md): A log node whose folder was gone kept the others from starting.
 - [bug-hung-sync-floor](bug-hung-sync-floor.md): A follower whose sync hung could set a floor that no other node met.

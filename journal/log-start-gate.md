@@ -67,3 +67,17 @@ Two ways round it cover only a part, and were thought through but not built.
 |---|---|
 | Drop a node from the members once it has been dead for a while | B then needs only C. But if B's disk is lost next, a returning A is no member, and the log needs `--without` where it now heals |
 | A node that is stopped on purpose leaves its last standing with the others | It does nothing for a crash or a power cut, and an operator can simply not stop a second node |
+
+## A sole member needs no vote while a second one joins
+
+The gate kept a sole member from starting below the floor, since no floor stops a candidate that asks nobody. We assumed that the entry which adds a second member ends that. But while the members change from {A} to {A, B}, Ratis
+still lets A win alone (`RaftConfigurationImpl.isSingleMode`, the only such case in 3.3.0). An image of A's disk from those milliseconds led with its short log, and cut 50 acknowledged posts from a sound node. The model had missed it twice over: its Raft followed the paper,
+and no history began with one member. It now has both, with images at each step of a change, and loses a committed entry if the new rule is taken out.
+
+| Option | Why it lost, or won |
+|---|---|
+| Treat every disk with two members as needing no vote | It needs no new fact about the disk. But a member of a settled pair that is behind the other's purged log could never borrow, where Raft now refills it |
+| Give up such a peer whenever there is a leader, as a sole member did | In a log of two the leader needs that very peer to commit its replacement. A plain restart at the wrong moment would stop the log for good |
+| Go by the old half of the newest configuration, and borrow while the leader has only two members | Chosen. Only the node's own gate needs the fact, so no message changes |
+
+The first two were reasoned through, not built.
