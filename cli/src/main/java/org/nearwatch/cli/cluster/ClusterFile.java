@@ -75,9 +75,9 @@ record ClusterFile(
       Address at = Address.parse(address);
       if (parsed == Role.LOG && !suitsRaft(at.host())) {
         throw new IllegalArgumentException(
-            ("the address of the log node %s needs an IP address, or a host name"
-                 + " of letters, digits, '-' and '.' whose last part begins with a letter and that"
-                 + " is not \"dns\" or \"unix\", got \"%s\"")
+            ("the address of the log node %s needs an IP address, or a host name of letters,"
+                    + " digits, '-' and '.' whose last part begins with a letter and that is not"
+                    + " \"dns\" or \"unix\", got \"%s\"")
                 .formatted(name, at.host()));
       }
       if (httpPort != null && (httpPort < 1 || httpPort > 65_535)) {

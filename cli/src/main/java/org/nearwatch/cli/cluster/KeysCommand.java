@@ -10,10 +10,10 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Keys;
 import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.io.Address;
 import org.nearwatch.runtime.KeyMaker;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import org.nearwatch.core.io.Address;
 import picocli.CommandLine.Parameters;
 
 /** Makes the secrets of a cluster. */

@@ -14,8 +14,8 @@ import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.cluster.RosterClient;
 import org.nearwatch.core.cluster.Settings;
-import org.nearwatch.runtime.NodeRuntime;
 import org.nearwatch.runtime.Durably;
+import org.nearwatch.runtime.NodeRuntime;
 import org.slf4j.LoggerFactory;
 
 /** Gets the log nodes' settings for a node that has no cluster file. */
@@ -31,7 +31,8 @@ final class LogSettings {
       throws IOException {
     LoggerFactory.getLogger(LogSettings.class).info("asking the log nodes for the settings");
     var heard = new CompletableFuture<Settings>();
-    try (var runtime = NodeRuntime.reading(Durably.createPrivate(dir), keys, heard::completeExceptionally)) {
+    try (var runtime =
+        NodeRuntime.reading(Durably.createPrivate(dir), keys, heard::completeExceptionally)) {
       runtime.start(
           env -> {
             var rosters = new RosterClient(env, cluster);

@@ -20,9 +20,9 @@ import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.Keys;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.io.Address;
 import org.nearwatch.gateway.access.Certificates;
 import org.nearwatch.gateway.access.TokenFile;
-import org.nearwatch.core.io.Address;
 import org.nearwatch.runtime.Durably;
 
 /** Starts the nodes of one machine, which stop when this process does. */
@@ -119,7 +119,9 @@ final class Machine {
   private static List<String> urls(ClusterSpec cluster, @Nullable Path keys) {
     String scheme = keys == null ? "http://" : "https://";
     return cluster.withRole(Role.GATEWAY).stream()
-        .map(gateway -> scheme + new Address(gateway.address().host(), gateway.httpPort()).authority())
+        .map(
+            gateway ->
+                scheme + new Address(gateway.address().host(), gateway.httpPort()).authority())
         .toList();
   }
 

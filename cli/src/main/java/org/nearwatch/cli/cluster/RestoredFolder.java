@@ -12,8 +12,8 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.nearwatch.runtime.Durably;
-import org.nearwatch.runtime.OwnerOnly;
 import org.nearwatch.runtime.LevelMark;
+import org.nearwatch.runtime.OwnerOnly;
 
 /**
  * What a restore puts into one node's folder.

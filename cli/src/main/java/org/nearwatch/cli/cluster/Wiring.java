@@ -32,9 +32,9 @@ import org.nearwatch.router.RouterNode;
 import org.nearwatch.router.RouterWarmUp;
 import org.nearwatch.runtime.Niceness;
 import org.nearwatch.runtime.NodeRuntime;
+import org.nearwatch.runtime.OwnerOnly;
 import org.nearwatch.runtime.ProcessFigures;
 import org.nearwatch.store.StoreNode;
-import org.nearwatch.runtime.OwnerOnly;
 import org.slf4j.LoggerFactory;
 
 /**

@@ -24,8 +24,8 @@ import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipException;
 import org.nearwatch.core.wire.Format;
-import org.nearwatch.runtime.OwnerOnly;
 import org.nearwatch.runtime.Durably;
+import org.nearwatch.runtime.OwnerOnly;
 
 /**
  * A folder with every id that the loads of one export may have left live.
@@ -94,8 +94,7 @@ final class LoadLedger implements Closeable {
     Files.createFile(draft, OwnerOnly.FILE);
     var file =
         new DataOutputStream(
-            new BufferedOutputStream(
-                new GZIPOutputStream(Files.newOutputStream(draft))));
+            new BufferedOutputStream(new GZIPOutputStream(Files.newOutputStream(draft))));
     file.writeInt(FORMAT.version());
     return file;
   }

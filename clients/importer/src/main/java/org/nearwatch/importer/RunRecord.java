@@ -21,8 +21,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
 import java.util.UUID;
-import org.nearwatch.runtime.OwnerOnly;
 import org.nearwatch.core.wire.Format;
+import org.nearwatch.runtime.OwnerOnly;
 
 /**
  * The file that lists the rows that a run may have stored. It holds a version, and then for each

@@ -53,7 +53,10 @@ public final class Durably {
     sync(parent(folder));
   }
 
-  /** Replaces a file in one step, so that neither a reader nor a power cut finds half of it. Only its owner can read it. */
+  /**
+   * Replaces a file in one step, so that neither a reader nor a power cut finds half of it. Only
+   * its owner can read it.
+   */
   public static void replace(Path file, String text) throws IOException {
     Path draft = file.resolveSibling(file.getFileName() + ".tmp");
     Files.deleteIfExists(draft);

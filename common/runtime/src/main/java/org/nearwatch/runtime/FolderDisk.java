@@ -81,8 +81,7 @@ public final class FolderDisk implements Disk, Closeable {
   @Override
   public DiskFile open(String name) throws IOException {
     return new ChannelFile(
-        FileChannel.open(
-            use(name), lock == null ? Set.of(READ) : Set.of(CREATE, READ, WRITE)));
+        FileChannel.open(use(name), lock == null ? Set.of(READ) : Set.of(CREATE, READ, WRITE)));
   }
 
   @Override

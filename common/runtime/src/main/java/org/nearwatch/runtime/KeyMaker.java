@@ -48,8 +48,7 @@ public final class KeyMaker {
   /** Makes the folder, which must be new, with an API certificate for these names or addresses. */
   public static Keys make(Path folder, Collection<String> apiHosts) throws IOException {
     Path parent = Durably.createDirectories(folder.toAbsolutePath().resolve("..").normalize());
-    Files.createDirectory(
-        folder, OwnerOnly.FOLDER);
+    Files.createDirectory(folder, OwnerOnly.FOLDER);
     Keys keys = new Keys(folder);
     try {
       new KeyMaker().fill(keys, apiHosts);
@@ -142,8 +141,7 @@ public final class KeyMaker {
   }
 
   private static void write(Path file, String text) throws IOException {
-    Files.createFile(
-        file, OwnerOnly.FILE);
+    Files.createFile(file, OwnerOnly.FILE);
     Durably.sync(Files.writeString(file, text));
   }
 }

@@ -12,11 +12,11 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Keys;
 import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
-import org.nearwatch.core.cluster.NodeStatus;
-import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.wire.FormatLevel;
 
 /** The loop, network and disk of one node. */
@@ -42,7 +42,11 @@ public final class NodeRuntime implements AutoCloseable {
     this(security(keys), LevelMark.open(folder), new FolderDisk(folder), fatal);
   }
 
-  private NodeRuntime(@Nullable LinkSecurity security, FormatLevel level, FolderDisk disk, Consumer<Throwable> fatal) {
+  private NodeRuntime(
+      @Nullable LinkSecurity security,
+      FormatLevel level,
+      FolderDisk disk,
+      Consumer<Throwable> fatal) {
     this.security = security;
     this.level = level;
     this.disk = disk;
@@ -55,7 +59,8 @@ public final class NodeRuntime implements AutoCloseable {
   /** For logic that only asks other nodes. It neither locks the folder nor writes to it. */
   public static NodeRuntime reading(Path folder, @Nullable Keys keys, Consumer<Throwable> fatal)
       throws IOException {
-    return new NodeRuntime(security(keys), FormatLevel.ofThisRelease(), FolderDisk.reading(folder), fatal);
+    return new NodeRuntime(
+        security(keys), FormatLevel.ofThisRelease(), FolderDisk.reading(folder), fatal);
   }
 
   private static @Nullable LinkSecurity security(@Nullable Keys keys) throws IOException {

@@ -9,7 +9,9 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
 import org.slf4j.LoggerFactory;
 
-/** Keeps users' data and the cluster's secrets from the machine's other users, whatever the umask. */
+/**
+ * Keeps users' data and the cluster's secrets from the machine's other users, whatever the umask.
+ */
 public final class OwnerOnly {
   public static final FileAttribute<Set<PosixFilePermission>> FILE = mode("rw-------");
   public static final FileAttribute<Set<PosixFilePermission>> FOLDER = mode("rwx------");

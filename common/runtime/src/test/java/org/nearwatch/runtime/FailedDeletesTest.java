@@ -64,7 +64,8 @@ class FailedDeletesTest {
   }
 
   private static List<Trouble> troubles(NodeRuntime runtime) {
-    var status = new NodeStatus.Builder(new NodeSpec("m", Role.MATCHER, "here", Address.NOWHERE, 0));
+    var status =
+        new NodeStatus.Builder(new NodeSpec("m", Role.MATCHER, "here", Address.NOWHERE, 0));
     runtime.reportFolder(status);
     return status.build().troubles();
   }

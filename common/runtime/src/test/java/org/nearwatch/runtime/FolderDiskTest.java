@@ -10,9 +10,9 @@ import java.io.SyncFailedException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nearwatch.core.io.DiskFile;
@@ -28,13 +28,14 @@ class FolderDiskTest {
     assertThat(modeOf(root.resolve("above/node"))).isEqualTo("rwx------");
     assertThat(modeOf(root.resolve("above/node/files"))).isEqualTo("rwx------");
     assertThat(modeOf(root.resolve("settings"))).isEqualTo("rw-------");
-    assertThat(modeOf(root.resolve("above"))).isEqualTo(modeOf(Files.createDirectory(root.resolve("plain"))));
+    assertThat(modeOf(root.resolve("above")))
+        .isEqualTo(modeOf(Files.createDirectory(root.resolve("plain"))));
   }
 
   @ParameterizedTest
   @CsvSource({"rwxr-xr-x, rwx------", "rwxr-x---, rwxr-x---"})
-  void filesThatAllCouldReadAreClosedInAFolderThatStaysAsItIs(String before, String after, @TempDir Path node)
-      throws IOException {
+  void filesThatAllCouldReadAreClosedInAFolderThatStaysAsItIs(
+      String before, String after, @TempDir Path node) throws IOException {
     Path files = Files.createDirectory(node.resolve("files"));
     Files.setPosixFilePermissions(node, PosixFilePermissions.fromString(before));
     Files.setPosixFilePermissions(files, PosixFilePermissions.fromString(before));

@@ -198,7 +198,7 @@ final class RaftConsensus implements Consensus {
             droppedOrder,
             inquest == null ? null : inquest.trouble(),
             running == null ? null : running.unreachedPorts(),
- running == null ? null : running.undeletedSegments())
+            running == null ? null : running.undeletedSegments())
         .filter(Objects::nonNull)
         .forEach(words -> status.trouble(Trouble.Harm.AT_RISK, words));
     boolean failing = refused || probe.isFailing() || (running != null && running.isStalled());

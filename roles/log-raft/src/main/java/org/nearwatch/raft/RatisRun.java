@@ -32,18 +32,18 @@ import org.apache.ratis.server.RaftServerRpcWithProxy;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.thirdparty.io.netty.util.ResourceLeakDetector;
+import org.apache.ratis.util.ExitUtils;
 import org.apache.ratis.util.function.CheckedFunction;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Keys;
+import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
-import org.apache.ratis.util.ExitUtils;
 import org.nearwatch.core.io.Address;
-import org.nearwatch.core.cluster.NodeSpec;
-import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
 import org.nearwatch.log.LogPoint;
 
 /**
@@ -137,7 +137,11 @@ final class RatisRun {
       server.close();
       throw new IllegalStateException(
           "%s cannot listen on %s (%s); a log node needs the %d ports after its own for Raft"
-              .formatted(peer.name(), address, Throwables.getRootCause(e).getMessage(), NodeSpec.LOG_PORTS - 1),
+              .formatted(
+                  peer.name(),
+                  address,
+                  Throwables.getRootCause(e).getMessage(),
+                  NodeSpec.LOG_PORTS - 1),
           e);
     }
   }

@@ -11,12 +11,12 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.log.FeedSpan;
 import org.nearwatch.log.LogPoint;
 import org.slf4j.Logger;
-import org.nearwatch.core.cluster.Trouble;
 import org.slf4j.LoggerFactory;
 
 /** What a log node does while its Ratis server runs. Confined to the loop. */

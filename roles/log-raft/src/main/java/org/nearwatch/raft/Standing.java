@@ -14,10 +14,16 @@ import org.nearwatch.log.Restoration;
  * @param end its last entry
  * @param members the peers of its newest configuration, both halves of one that is changing
  * @param descent of the log that it has, or is being filled with
- * @param wasAlone whether that configuration is changing, from one of this peer alone. Only a node's
- *     own gate needs this, so it is not sent
+ * @param wasAlone whether that configuration is changing, from one of this peer alone. Only a
+ *     node's own gate needs this, so it is not sent
  */
-record Standing(@Nullable Peer peer, long term, LogPoint end, List<Peer> members, Descent descent, boolean wasAlone) {
+record Standing(
+    @Nullable Peer peer,
+    long term,
+    LogPoint end,
+    List<Peer> members,
+    Descent descent,
+    boolean wasAlone) {
   static final Standing EMPTY = new Standing(null, 0, LogPoint.NONE, List.of(), Descent.FIRST);
 
   Standing(@Nullable Peer peer, long term, LogPoint end, List<Peer> members, Descent descent) {

@@ -206,8 +206,7 @@ final class StartGate {
             .filter(answer -> answer.leading() && answer.standing().term() == term)
             .findAny()
             .orElse(covering);
-    boolean wouldElectItself =
-        own.needsNoVote() && own.end().isBefore(best.countedEnd());
+    boolean wouldElectItself = own.needsNoVote() && own.end().isBefore(best.countedEnd());
     String unfit = null;
     if (own.peer() == null) {
       unfit = "the disk is empty";

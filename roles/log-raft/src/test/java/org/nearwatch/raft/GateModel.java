@@ -65,7 +65,8 @@ final class GateModel {
 
   /**
    * The nodes that are not {@code founders} start on empty disks, so the log grows. One founder is
-   * the survivor of a forced recovery, and disks then also go back to each step of a change of members.
+   * the survivor of a forced recovery, and disks then also go back to each step of a change of
+   * members.
    */
   GateModel(long seed, Rules rules, int founders, int nodes) {
     random = new SplittableRandom(seed);

@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.api.Test;
 import org.nearwatch.raft.GateModel.Rules;
 
 /** Random histories of the start gate. {@code -Dgate.histories=N} tries more of them. */
@@ -49,7 +49,8 @@ class GateModelTest {
   void soIsOneThatExpectsASoleMemberToNeedTheVoteOfAJoiner() {
     LongStream seeds = LongStream.range(0, HISTORIES);
     assertThatThrownBy(
-            () -> seeds.forEach(seed -> new GateModel(seed, Rules.SOLE_MEMBERS_ONLY, 1, 3).harmAll()))
+            () ->
+                seeds.forEach(seed -> new GateModel(seed, Rules.SOLE_MEMBERS_ONLY, 1, 3).harmAll()))
         .isInstanceOf(PlainRaft.UnsafeException.class);
   }
 

@@ -60,7 +60,8 @@ final class GatedNode {
   }
 
   /** The same, with a gate that takes the disk to say {@code own}. */
-  StartGate.Verdict tryGate(Standing own, Map<String, Answer> answers, long nowMillis, long random) {
+  StartGate.Verdict tryGate(
+      Standing own, Map<String, Answer> answers, long nowMillis, long random) {
     ClusterId cluster = disk.peer == null ? ClusterId.UNKNOWN : CLUSTER;
     StartGate.Verdict decided =
         entrance.gate().decide(own, cluster, HeldWrites.NONE, answers, Set.of());

@@ -87,7 +87,13 @@ final class PlainRaft {
     Standing standing() {
       return log == null
           ? new Standing(peer, term, LogPoint.NONE, List.of(), Descent.FIRST)
-          : new Standing(peer, term, log.end, log.config.all(), Descent.FIRST, log.config.old().equals(List.of(peer)));
+          : new Standing(
+              peer,
+              term,
+              log.end,
+              log.config.all(),
+              Descent.FIRST,
+              log.config.old().equals(List.of(peer)));
     }
   }
 

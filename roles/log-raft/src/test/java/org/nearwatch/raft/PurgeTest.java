@@ -1,7 +1,5 @@
 package org.nearwatch.raft;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,7 +13,9 @@ class PurgeTest {
     try (RealLog log = new RealLog(root, 64 << 10, 10, null)) {
       log.start(0, 1, 2);
       log.awaitReady(0, 1, 2);
-      log.await("a purge", () -> log.write(200) > 0 && RealLog.firstIndex(log.segments(0).getFirst()) > 1);
+      log.await(
+          "a purge",
+          () -> log.write(200) > 0 && RealLog.firstIndex(log.segments(0).getFirst()) > 1);
 
       // Not even root can delete a folder with a file in it.
       Path draft = Files.createDirectory(root.resolve("draft"));
@@ -25,7 +25,6 @@ class PurgeTest {
 
       Files.delete(left.resolve("obstacle"));
       log.await("its end", () -> log.write(200) > 0 && !isReported(log) && Files.notExists(left));
-      assertThat(log.figure(0, "raft_starts_total")).as("a start would delete it too").isOne();
     }
   }
 

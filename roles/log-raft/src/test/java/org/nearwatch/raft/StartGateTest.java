@@ -79,14 +79,16 @@ class StartGateTest {
   @Test
   void soItIsWhileASecondMemberJoinsUnlessTheLeaderNeedsItsPeer() {
     List<Peer> two = peers.subList(0, 2);
-    Standing growing = new Standing(two.getFirst(), 1, new LogPoint(1, 10), two, Descent.FIRST, true);
+    Standing growing =
+        new Standing(two.getFirst(), 1, new LogPoint(1, 10), two, Descent.FIRST, true);
     assertThat(decide(growing, Set.of(), member(1, 1, 1, 12), member(2, 1, 1, 11)))
         .isEqualTo(new StartGate.Borrow(nodes.get(1)));
 
     Answer outsider = Answer.resting(Standing.EMPTY, LogPoint.NONE, ClusterId.UNKNOWN, false);
     for (List<Peer> members : List.of(two, peers)) {
       Standing ahead = new Standing(peers.get(1), 2, new LogPoint(2, 30), members, Descent.FIRST);
-      Answer leader = new Answer(ahead, LogPoint.NONE, true, -1, 30, 1, true, OURS, false, FeedSpan.NONE);
+      Answer leader =
+          new Answer(ahead, LogPoint.NONE, true, -1, 30, 1, true, OURS, false, FeedSpan.NONE);
       Map<String, Answer> answers = Map.of("log-1", leader, "log-2", outsider);
       assertThat(gate.decide(growing, OURS, HeldWrites.NONE, answers, Set.of()))
           .isInstanceOf(members.equals(two) ? StartGate.Borrow.class : StartGate.Rejoin.class);

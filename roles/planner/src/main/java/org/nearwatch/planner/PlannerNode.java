@@ -11,6 +11,9 @@ import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.cluster.RosterClient;
+import org.nearwatch.core.cluster.Setting;
+import org.nearwatch.core.cluster.Settings;
+import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
@@ -32,9 +35,6 @@ import org.nearwatch.placement.cost.CostCause;
 import org.nearwatch.placement.meter.LoadReport;
 import org.nearwatch.placement.meter.SplitOffer;
 import org.slf4j.Logger;
-import org.nearwatch.core.cluster.Setting;
-import org.nearwatch.core.cluster.Settings;
-import org.nearwatch.core.cluster.Trouble;
 import org.slf4j.LoggerFactory;
 
 /**

@@ -26,7 +26,8 @@ public record Trouble(Harm harm, String words) {
 
   /** The words for a node that has failed more than once to delete a file. */
   public static String cannotDelete(String cause) {
-    return "it cannot delete a file, which may hold removed posts, and keeps trying: mend or replace its disk ("
+    return "it cannot delete a file, which may hold removed posts, and keeps trying: mend or"
+        + " replace its disk ("
         + cause
         + ")";
   }

@@ -20,7 +20,10 @@ public interface Disk {
   /** Gives a file a second name, which must be free. Its space is freed when the last name goes. */
   void link(String existing, String added) throws IOException;
 
-  /** Deletes the file if it exists. Those who have it open can still read it. After a failure it may go at any later time, unless its name is used again. */
+  /**
+   * Deletes the file if it exists. Those who have it open can still read it. After a failure it may
+   * go at any later time, unless its name is used again.
+   */
   void delete(String name) throws IOException;
 
   /**
