@@ -56,3 +56,15 @@ starting JVMs. Seven such restarts at 60 posts a second took 444 s, and five, wi
 the recorder reading its posts back one at a time. With that done side by side, it took 392 s on two cores.
 
 Ratis's own messages are outside all this, and the test has the same Ratis on both sides.
+
+## Only from the last release
+
+0.6.0 no longer runs beside 0.4.0, whose `/v1/changes` [misses matches](upgrade-test-and-old-changes.md) in code that cannot be mended. Three links lost their old versions, and the store its care for old peers.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| How an old peer is known | A greeting now ends with the sender's highest level, which earlier releases neither send nor read. Without it, a peer is refused until the node has met a level above 1 | The roster, which comes only after a log node has joined Raft. Dropped versions alone, which leave most links open and give no step to take |
+| A 0.5.0 at level 1 | Refused too | Letting it in. Its greeting is that of 0.4.0, and such a cluster may still have nodes of 0.4.0 |
+| Who ends level 1 | The planner, at once, and even while it is paused or a node is down | The operator. No old node can be linked, so there is no way back in turn to keep, and until then fences are ignored |
+
+The branches that keep level 2's records out of a log at level 1 stay, since the new nodes run at that level until the planner's first round.

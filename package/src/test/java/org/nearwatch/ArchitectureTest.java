@@ -28,7 +28,6 @@ import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.cluster.RosterClient;
 import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.wire.Format;
-import org.nearwatch.core.wire.FormatLevel;
 
 class ArchitectureTest {
   private static final String ROOT = "org.nearwatch.";
@@ -166,9 +165,9 @@ class ArchitectureTest {
         .check(CLASSES);
   }
 
-  /** Nodes of 0.4.0 go by these. A change needs {@link Format#raisedAt}, or another signal. */
+  /** Nodes of 0.5.0 go by these. A change needs {@link Format#raisedAt}, or another signal. */
   @Test
-  void theFirstFormatLevelStaysAsItWasReleased() throws Exception {
+  void theLastReleasesFormatLevelStaysAsItWasReleased() throws Exception {
     List<String> found = new ArrayList<>();
     for (JavaClass type : CLASSES) {
       for (JavaField each : type.getFields()) {
@@ -176,13 +175,13 @@ class ArchitectureTest {
             && each.getModifiers().contains(JavaModifier.STATIC)) {
           Field field = each.reflect();
           field.setAccessible(true);
-          Format format = ((Format) field.get(null)).at(FormatLevel.FIRST);
+          Format format = ((Format) field.get(null)).at(2);
           found.add(format.name() + " " + format.version());
         }
       }
     }
     Stream.of(Signal.values()).forEach(signal -> found.add("signal " + signal.label()));
-    assertThat(found).containsAll(Files.readAllLines(Path.of("src/test/format-level-1.txt")));
+    assertThat(found).containsAll(Files.readAllLines(Path.of("src/test/format-level-2.txt")));
   }
 
   private static String moduleOf(JavaClass type) {

@@ -321,8 +321,7 @@ public final class FeedWriter {
     sent.put(request.id, request);
     sentBytes += request.message.size();
     arrivals.sent(request.id);
-    int length = WriteProtocol.hasFences(link) ? request.message.size() : request.bytesBeforeFences;
-    link.send(request.message.array(), 0, length);
+    link.send(request.message.array(), 0, request.message.size());
   }
 
   /** Turns to another leader, or none, and puts what is unanswered back in line, oldest first. */
@@ -462,7 +461,7 @@ public final class FeedWriter {
           long term = in.varlong();
           long end = in.varlong();
           int window = in.varint();
-          long forgotten = WriteProtocol.hasFences(link) ? in.varlong() : 0;
+          long forgotten = in.varlong();
           // A log node closes the link of a machine that sleeps, so this comes before any write.
           if (feedEnd.announced(end, window, forgotten) && followsEnd) {
             pauses.wake();
@@ -510,7 +509,6 @@ public final class FeedWriter {
     final Batch batch;
     final int to;
     final WireWriter message;
-    final int bytesBeforeFences;
     final long deadlineMillis;
 
     /** How far the feed was known to go before this was first sent. */
@@ -524,7 +522,6 @@ public final class FeedWriter {
       this.batch = batch;
       this.to = to;
       this.message = message;
-      bytesBeforeFences = message.size();
       this.deadlineMillis = deadlineMillis;
     }
 

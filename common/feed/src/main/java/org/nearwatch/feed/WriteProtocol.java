@@ -1,6 +1,5 @@
 package org.nearwatch.feed;
 
-import org.nearwatch.core.io.Link;
 import org.nearwatch.core.wire.Format;
 
 /**
@@ -24,14 +23,13 @@ import org.nearwatch.core.wire.Format;
  *
  * <p>A request with no writes is a barrier, and is answered with its {@link FeedWriter#floor}.
  * Anchor and lane follow a subscribe that is in the feed, and an {@link Edit.Effect} follows an
- * edit that is. An age follows a fenced claim. Version 7 has no fences, no claims and no forgotten
- * position.
+ * edit that is. An age follows a fenced claim.
  */
 public final class WriteProtocol {
   /** The format level from which the log takes claims and keeps to fences. */
   public static final int FENCE_LEVEL = 2;
 
-  public static final Format SERVICE = new Format("feed-write", 7).raisedAt(FENCE_LEVEL);
+  public static final Format SERVICE = new Format("feed-write", 8);
 
   /** Often enough that a writer gives up a dead link well before its writes time out. */
   public static final long ALIVE_MILLIS = 250;
@@ -77,8 +75,4 @@ public final class WriteProtocol {
   }
 
   private WriteProtocol() {}
-
-  public static boolean hasFences(Link link) {
-    return link.version() > 7;
-  }
 }

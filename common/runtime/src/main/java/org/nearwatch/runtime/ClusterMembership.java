@@ -44,6 +44,7 @@ final class ClusterMembership {
   private volatile Badge own = new Badge(UNKNOWN, Kind.OTHER);
   private volatile String logName = "";
   private volatile int logNodes = 3;
+  private volatile boolean heardOfFinalize;
 
   ClusterMembership(FormatLevel level) {
     this.level = level;
@@ -51,6 +52,21 @@ final class ClusterMembership {
 
   FormatLevel level() {
     return level;
+  }
+
+  /** Notes the format level of a node that this one has dialled. */
+  void hearOf(int theirs) {
+    if (theirs > FormatLevel.FIRST) {
+      heardOfFinalize = true;
+    }
+  }
+
+  /**
+   * Whether the cluster is known to have left the first format level. Until then, a node of an
+   * earlier release may be of 0.4.0, beside which this one cannot run.
+   */
+  boolean wasFinalized() {
+    return heardOfFinalize || level.isPastFirst();
   }
 
   void expectLogNodes(int count) {

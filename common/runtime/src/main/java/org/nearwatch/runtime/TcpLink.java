@@ -15,6 +15,7 @@ import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.LinkHandler;
 import org.nearwatch.core.io.Services;
 import org.nearwatch.core.wire.Format;
+import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.Text;
 import org.nearwatch.core.wire.WireReader;
@@ -252,7 +253,7 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
     if (wanted != null) {
       Format service = wanted.service();
       WireWriter greeting = new WireWriter().string(service.name()).varint(service.version());
-      write(withBadge(greeting).varint(service.oldest()));
+      write(withBadge(greeting).varint(service.oldest()).varint(membership.level().newest()));
     }
   }
 
@@ -297,6 +298,10 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
       refuse(served.format().unknownVersion(newest) + ", so the two releases cannot run together");
       return;
     }
+    if (isOfEarlierRelease(greeting) && !membership.wasFinalized()) {
+      refuse(FormatLevel.NOT_IN_TURN);
+      return;
+    }
     if (caller.isStrangerTo(membership.own())) {
       refuse(STRANGER);
       return;
@@ -305,12 +310,18 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
     open = true;
     version = agreed.getAsInt();
     WireWriter consent = withBadge(new WireWriter().string("")).string(membership.logName());
-    write(consent.varint(version).varint(membership.level().current()));
+    FormatLevel level = membership.level();
+    write(consent.varint(version).varint(level.current()).varint(level.newest()));
     LinkHandler accepted = served.acceptor().apply(this);
     if (!closed) {
       handler = accepted;
       handler.onOpen(this);
     }
+  }
+
+  /** From 0.6.0 on, a greeting and a consent end with the highest level that the release knows. */
+  private static boolean isOfEarlierRelease(WireReader rest) {
+    return !rest.hasMore();
   }
 
   private void refuse(String reason) {
@@ -342,8 +353,16 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
       throw new MalformedException(service.unknownVersion(version));
     }
     int level = rest.varint();
+    boolean isOfTheLog = called.kind() == ClusterMembership.Kind.LOG;
+    membership.hearOf(level);
+    if (isOfEarlierRelease(rest) && !membership.wasFinalized()) {
+      if (isOfTheLog) {
+        throw FormatLevel.notInTurn();
+      }
+      throw new MalformedException(FormatLevel.NOT_IN_TURN);
+    }
     // Any other may still have its level from the folder of another cluster.
-    if (called.kind() == ClusterMembership.Kind.LOG) {
+    if (isOfTheLog) {
       membership.level().expect(level);
     }
     open = true;

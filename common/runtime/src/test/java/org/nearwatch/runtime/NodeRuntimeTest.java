@@ -159,6 +159,46 @@ class NodeRuntimeTest {
   }
 
   @Test
+  void aCallerOfAnEarlierReleaseIsRefusedAtTheFirstLevelOnly() throws Exception {
+    NodeRuntime runtime = runtime(null);
+    Address server = serveEcho(runtime);
+    WireWriter greeting = new WireWriter().string("echo").varint(1).i64(0).u8(0).varint(1);
+    assertThat(answerTo(server, greeting)).isEqualTo(FormatLevel.NOT_IN_TURN);
+
+    runtime.start(Env::level).reach(2);
+
+    assertThat(answerTo(server, greeting)).isEmpty();
+  }
+
+  @Test
+  void aNodeStopsIfItsLogRunsAnEarlierReleaseAtTheFirstLevel() throws Exception {
+    try (var log = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      var address = new Address(log.getInetAddress().getHostAddress(), log.getLocalPort());
+      runtime(null).start(env -> env.network().connect(address, ECHO, (_, _) -> {}));
+      try (Socket socket = log.accept()) {
+        var badge = new ClusterMembership.Badge(7, ClusterMembership.Kind.LOG);
+        send(socket, badge.write(new WireWriter().string("")).string("log-1").varint(1).varint(1));
+
+        assertThat(fatal.poll(60, SECONDS)).hasMessageContaining(FormatLevel.NOT_IN_TURN);
+      }
+    }
+  }
+
+  /** The reason for a refusal, which is empty in a consent. */
+  private static String answerTo(Address server, WireWriter greeting) throws IOException {
+    try (Socket socket = new Socket(server.host(), server.port())) {
+      send(socket, greeting);
+      int length = new WireReader(socket.getInputStream().readNBytes(Integer.BYTES)).i32();
+      return new WireReader(socket.getInputStream().readNBytes(length)).string();
+    }
+  }
+
+  private static void send(Socket socket, WireWriter message) throws IOException {
+    WireWriter frame = new WireWriter().i32(message.size()).raw(message.array(), 0, message.size());
+    socket.getOutputStream().write(frame.toBytes());
+  }
+
+  @Test
   void aFolderOfALaterLevelIsRefusedAndLeftAlone() throws Exception {
     int later = FormatLevel.ofThisRelease().newest() + 1;
     LevelMark.write(folder, later);

@@ -44,7 +44,12 @@ class TcpLinkTest {
     var services = new Services();
     services.add(BURST, _ -> burst);
     channel.pipeline().addLast(TcpLink.accepted(loop, new Warnings(loop), membership, services));
-    receive(membership.own().write(BURST.write(new WireWriter())).varint(BURST.oldest()));
+    receive(
+        membership
+            .own()
+            .write(BURST.write(new WireWriter()))
+            .varint(BURST.oldest())
+            .varint(membership.level().newest()));
     channel.releaseOutbound();
 
     List<Integer> flushes = new ArrayList<>();

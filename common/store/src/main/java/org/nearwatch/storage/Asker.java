@@ -171,9 +171,9 @@ final class Asker {
       }
     }
 
-    void take(WireReader in, int version) {
+    void take(WireReader in) {
       long position = in.varlong();
-      T answer = query.readAnswer(in, version);
+      T answer = query.readAnswer(in);
       if (position < leastPosition) {
         throw new MalformedException("an answer is from before the position that was asked for");
       }
@@ -226,8 +226,7 @@ final class Asker {
     }
 
     boolean hasRoomFor(StoreQuery<?> query) {
-      return link.isWritable()
-          && (owedBytes < MOST_OWED_BYTES || query.answerBytes(link.version()) == 0);
+      return link.isWritable() && (owedBytes < MOST_OWED_BYTES || query.answerBytes() == 0);
     }
 
     /**
@@ -273,7 +272,7 @@ final class Asker {
 
     private void tellRuns() {
       Runs latest = runs.get();
-      if (!latest.equals(told) && link.version() > 1) {
+      if (!latest.equals(told)) {
         WireWriter message = new WireWriter().varint(StoreProtocol.GREETING);
         latest.write(message);
         link.send(message);
@@ -284,11 +283,11 @@ final class Asker {
     void send(Ask<?> ask) {
       tellRuns();
       heardAtMillis = owed.isEmpty() ? loop.nowMillis() : heardAtMillis;
-      int bytes = ask.query.answerBytes(link.version());
+      int bytes = ask.query.answerBytes();
       owed.put(ask.number, bytes);
       owedBytes += bytes;
       ask.wasSent = true;
-      WireWriter content = ask.query.toAsk(link.version());
+      WireWriter content = ask.query.toAsk();
       WireWriter message = new WireWriter(content.size() + 32);
       message.varint(ask.number).varint(ask.shard).varint(ask.leastPosition);
       link.send(message.raw(content.array(), 0, content.size()));
@@ -311,7 +310,7 @@ final class Asker {
         ask.silenceMillis = Math.max(SILENCE_MILLIS, patienceMillis / 2);
         ask.deadlineMillis = loop.nowMillis() + patienceMillis;
       } else if (ask != null && word == Word.ANSWER) {
-        ask.take(in, from.version());
+        ask.take(in);
       } else if (ask != null) {
         passedOverUntilMillis.put(ask.shard, loop.nowMillis() + PASS_OVER_MILLIS);
         ask.refusedBy.add(this);

@@ -11,8 +11,7 @@ import org.nearwatch.storage.StoreProtocol.Call;
 
 /**
  * Asks for the records at some positions of one shard, {@link Records#asShown as they are shown}.
- * One may have half a megabyte, so only the first few may be answered. A node of version 1 answers
- * whatever it is asked, with whole records, so it is asked for one.
+ * One may have half a megabyte, so only the first few may be answered.
  *
  * <pre>
  *   for each of the first positions:  whether it is kept  [the record, empty if it is too long]
@@ -22,9 +21,6 @@ public record BodyOrder(List<Long> positions, int longestBytes)
     implements StoreQuery<BodyOrder.Delivery> {
   /** An answer ends once so much has been read for it, which takes the loop under a millisecond. */
   private static final int READ_BYTES = 128 << 10;
-
-  /** The most words that a post can have, and the largest body beside them. */
-  private static final int WHOLE_RECORD_BYTES = Records.MAX_LONG_WORDS_BYTES + (64 << 10);
 
   /** Whether it is kept, and its length. */
   private static final int ITEM_BYTES = 4;
@@ -71,36 +67,24 @@ public record BodyOrder(List<Long> positions, int longestBytes)
   }
 
   @Override
-  public WireWriter toAsk(int version) {
+  public WireWriter toAsk() {
     WireWriter out = new WireWriter();
-    if (version == 1) {
-      return out.u8(Call.BODIES.ordinal()).longs(new long[] {positions.getFirst()}, 1);
-    }
     out.u8(Call.SOME_BODIES.ordinal()).list(positions, (position, _) -> out.varint(position));
     return out.varint(longestBytes);
   }
 
   @Override
-  public int answerBytes(int version) {
-    return version == 1
-        ? WHOLE_RECORD_BYTES
-        : (int) Math.min(2L * READ_BYTES, (long) positions.size() * longestBytes);
+  public int answerBytes() {
+    return (int) Math.min(2L * READ_BYTES, (long) positions.size() * longestBytes);
   }
 
   @Override
-  public Delivery readAnswer(WireReader in, int version) {
+  public Delivery readAnswer(WireReader in) {
     List<Stored> found = new ArrayList<>();
     int answered = 0;
-    if (version == 1) {
-      for (Stored each : in.list(Stored::read)) {
-        found.add(new Stored(each.position(), asOrdered(each.record())));
-      }
-      answered = 1;
-    } else {
-      for (; answered == 0 || (answered < positions.size() && in.hasMore()); answered++) {
-        if (in.bool()) {
-          found.add(new Stored(positions.get(answered), readRecord(in)));
-        }
+    for (; answered == 0 || (answered < positions.size() && in.hasMore()); answered++) {
+      if (in.bool()) {
+        found.add(new Stored(positions.get(answered), readRecord(in)));
       }
     }
     return new Delivery(found, positions.subList(answered, positions.size()));

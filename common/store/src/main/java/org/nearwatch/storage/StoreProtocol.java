@@ -8,13 +8,13 @@ import org.nearwatch.core.wire.WireWriter;
  *
  * <pre>
  *   greeting  0  the run:8   a node's first message. Each start of it is another run
- *   runs    0  the asker's {@code Runs}   since version 2, before the first ask under them
+ *   runs    0  the asker's {@code Runs}   before the first ask under them
  *   ask     number  shard  least position  a {@link Call}  its content
  *   reply   number  a {@link Word}
  * </pre>
  */
 public final class StoreProtocol {
-  public static final Format SERVICE = new Format("nearwatch-store", 1).raisedAt(2);
+  public static final Format SERVICE = new Format("nearwatch-store", 2);
 
   /** The most questions or positions in one ask. The longest records must fit in a message. */
   public static final int MAX_ITEMS = 32;
@@ -63,11 +63,11 @@ public final class StoreProtocol {
     LIST,
     /** An {@code Extent} and a {@link Pins.Cursor}; {@link Pins}. */
     PINS,
-    /** Since version 2: a {@link BodyOrder}, which describes its answer. */
+    /** A {@link BodyOrder}, which describes its answer. */
     SOME_BODIES,
     /**
-     * Since version 2: a list of {@link PastQuestion}, and a {@link Pace}; for each, whether it was
-     * answered, and if so a {@link PastAnswer}.
+     * A list of {@link PastQuestion}, and a {@link Pace}; for each, whether it was answered, and if
+     * so a {@link PastAnswer}.
      */
     PAST,
     /**

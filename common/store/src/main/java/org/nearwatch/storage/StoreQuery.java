@@ -4,30 +4,30 @@ import java.util.function.Function;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
-/** What one ask wants, in each version of the {@link StoreProtocol} that a node may speak. */
+/** What one ask wants. */
 interface StoreQuery<T> {
   /** The call and its content. */
-  WireWriter toAsk(int version);
+  WireWriter toAsk();
 
   /** What the answer counts against a node's budget while it is owed. With 0 it never waits. */
-  int answerBytes(int version);
+  int answerBytes();
 
-  T readAnswer(WireReader in, int version);
+  T readAnswer(WireReader in);
 
-  /** One that all versions ask alike, and whose caller bounds the answers. */
+  /** One whose caller bounds the answers. */
   record Plain<T>(WireWriter content, Function<WireReader, T> read) implements StoreQuery<T> {
     @Override
-    public WireWriter toAsk(int version) {
+    public WireWriter toAsk() {
       return content;
     }
 
     @Override
-    public int answerBytes(int version) {
+    public int answerBytes() {
       return 0;
     }
 
     @Override
-    public T readAnswer(WireReader in, int version) {
+    public T readAnswer(WireReader in) {
       return read.apply(in);
     }
   }

@@ -270,7 +270,7 @@ final class EntryBatcher {
     Reply reply = takesWrites() ? Reply.LEADING : Reply.NOT_LEADING;
     WireWriter message = new WireWriter().u8(reply.ordinal()).varint(term);
     message.varint(feedEnd.getAsLong()).varint(rules.retryWindow());
-    link.send(WriteProtocol.hasFences(link) ? message.varint(forgotten.getAsLong()) : message);
+    link.send(message.varint(forgotten.getAsLong()));
   }
 
   private boolean hasRoom() {
@@ -350,11 +350,7 @@ final class EntryBatcher {
       writers.replace(link, id);
       boolean fences = level.current() >= WriteProtocol.FENCE_LEVEL;
       var writes = new CheckedWrites(in, fences);
-      if (fences && !writes.isEmpty() && !WriteProtocol.hasFences(link)) {
-        // A detour from before the finalize. The next one will speak the level's version.
-        link.close();
-        onClosed(link);
-      } else if (!fences && writes.needsLevel2()) {
+      if (!fences && writes.needsLevel2()) {
         // No entry may hold it until this node has applied the finalize that its writer has seen.
         link.send(new WireWriter().u8(Reply.BUSY.ordinal()).varint(id));
       } else if (!writes.fit(space)) {

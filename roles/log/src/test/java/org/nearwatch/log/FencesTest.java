@@ -86,7 +86,9 @@ class FencesTest {
     log.addresses().forEach(each -> world.node(each).cutPower());
     log.specs().forEach(log::start);
     log.awaitReady();
-    assertThat(statuses(under("a", epoch - 1), under("a", epoch))).containsExactly(FENCED, STORED);
+    // A request that goes by a detour and then directly says only what its first sending stored.
+    assertThat(statuses(under("a", epoch - 1))).containsExactly(FENCED);
+    assertThat(statuses(under("a", epoch))).containsExactly(STORED);
   }
 
   @Test

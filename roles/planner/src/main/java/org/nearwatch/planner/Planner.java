@@ -13,6 +13,7 @@ import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.plan.Upgrade;
+import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.placement.cost.CostModel;
 import org.nearwatch.placement.meter.LoadReport;
 import org.nearwatch.placement.meter.SplitAsk;
@@ -136,8 +137,11 @@ public final class Planner {
       grownTo = -1;
       return roster.isUp(self) && shouldTakeOver(plan) ? takeOver(plan, roster) : Decision.NOTHING;
     }
-    List<Step> members = memberSteps(plan, roster);
-    return members.isEmpty() ? place(plan, roster, nowMillis) : propose(plan, members);
+    List<Step> urgent = memberSteps(plan, roster);
+    if (plan.level() == FormatLevel.FIRST) {
+      urgent.addAll(Upgrade.stepsFromFirstLevel(roster));
+    }
+    return urgent.isEmpty() ? place(plan, roster, nowMillis) : propose(plan, urgent);
   }
 
   /** The same change admits this planner, since one that is no member is deposed at once. */
@@ -194,7 +198,7 @@ public final class Planner {
     EmptyGroups.addMissing(layout);
     steps.add(new Step.SetPlanner(self));
     steps.add(new Step.SetCopies(layout.copies));
-    steps.addAll(Upgrade.foundingSteps(roster));
+    steps.addAll(Upgrade.stepsFromFirstLevel(roster));
     steps.addAll(layout.steps);
     steps.addAll(Membership.expecting(cluster.nodes(), founded, roster));
     grownTo = 0;

@@ -17,7 +17,6 @@ import org.nearwatch.core.io.LinkHandler;
 import org.nearwatch.core.io.Redial;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.wire.Format;
-import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
@@ -47,8 +46,7 @@ final class DigestExchange implements LinkHandler {
   }
 
   void onPlan(Plan plan) {
-    // A node of 0.4.0 would refuse the link, and then count as out of reach.
-    List<NodeSpec> stores = plan.level() > FormatLevel.FIRST ? plan.nodes(Role.STORE) : List.of();
+    List<NodeSpec> stores = plan.nodes(Role.STORE);
     for (NodeSpec gone : List.copyOf(others.keySet())) {
       if (!stores.contains(gone)) {
         Objects.requireNonNull(others.remove(gone)).close();

@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.DiskFile;
-import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
@@ -63,18 +62,16 @@ final class ShardDownload extends Download {
       long leastPosition,
       boolean wouldTakeScars,
       Consumer<Outcome> done) {
-    // A node of 0.4.0 would close the link.
-    boolean asks = wouldTakeScars && copy.level() > FormatLevel.FIRST;
     super(
         shop.env,
         source,
         "shard " + copy.shard,
-        (asks ? Message.FETCH_SCARRED : Message.FETCH)
+        (wouldTakeScars ? Message.FETCH_SCARRED : Message.FETCH)
             .start()
             .varint(copy.shard)
             .varint(leastPosition),
         done);
-    takesScars = asks;
+    takesScars = wouldTakeScars;
     this.shop = shop;
     this.copy = copy;
     disk = shop.env.disk();

@@ -32,7 +32,6 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Shard;
-import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.ClusterKey;
@@ -301,10 +300,9 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
     new ShardMend(shop, copy, damaged, plan.losses(), lenders(), feed, rest).start();
   }
 
-  /** A release that knows only the first level lends nothing. */
   private List<Address> lenders() {
     return rosters.roster().sightings().values().stream()
-        .filter(each -> each.up() && each.status().newestLevel() > FormatLevel.FIRST)
+        .filter(each -> each.up())
         .map(each -> each.status().node())
         .filter(node -> node.role() == Role.STORE && !node.name().equals(self))
         .map(NodeSpec::address)
@@ -337,9 +335,7 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
 
   @Override
   public byte @Nullable [] lacks(int shard, NodeSpec from, long planVersion) {
-    if (!replaces(from, shard, planVersion)
-        || plan.level() == FormatLevel.FIRST
-        || !copy(shard).isOnlyScarred()) {
+    if (!replaces(from, shard, planVersion) || !copy(shard).isOnlyScarred()) {
       return null;
     }
     WireWriter positions = new WireWriter();

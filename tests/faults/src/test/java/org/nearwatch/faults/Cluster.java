@@ -113,6 +113,12 @@ final class Cluster implements AutoCloseable {
     return described(dir, file, port, "-Xms64m -Xmx256m");
   }
 
+  /** The same, with the package in another folder. */
+  static Cluster described(Path release, Path dir, Path file, int port) throws Exception {
+    List<String> layout = List.of("--cluster=" + file, "--host=127.0.0.1");
+    return new Cluster(release, dir, port, layout, "started [", "-Xms64m -Xmx256m", null);
+  }
+
   static Cluster described(Path dir, Path file, int port, String jvm) throws Exception {
     List<String> layout = List.of("--cluster=" + file, "--host=127.0.0.1");
     return new Cluster(dir, port, layout, "started [", jvm, null);

@@ -113,7 +113,6 @@ class StoreFoundingIT {
         List.of("respell", "--cluster=" + dir.resolve(StoredClusterIT.DESCRIPTION));
     try (var cluster = start(dir)) {
       cluster.awaitHealthy();
-      assertThat(BackupIT.refusal(respell)).contains("run `nearwatch finalize` first");
       cluster.insist("POST", "/v1/cluster/finalize", "");
 
       assertThat(run(nearwatch(respell))).containsPattern("respelled [1-9]");

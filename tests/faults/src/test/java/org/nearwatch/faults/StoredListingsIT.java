@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Each release's cluster with a store, and its backup, made by {@link StoreListings}. */
 class StoredListingsIT {
   @ParameterizedTest
-  @ValueSource(strings = "0.4.0")
+  @ValueSource(strings = {"0.4.0", "0.5.0"})
   void itsFoldersOpenWholeAndGoOn(String release) throws Exception {
     Path dir = unpack("stored-listings-", release);
     Ledger ledger = Ledger.read(dir.resolve(StoredClusterIT.LEDGER));
@@ -29,7 +29,7 @@ class StoredListingsIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = "0.4.0")
+  @ValueSource(strings = {"0.4.0", "0.5.0"})
   void itsBackupIsRestoredWholeAndGoesOn(String release) throws Exception {
     Path stored = unpack("backed-up-listings-", release);
     Path backup = stored.resolve(StoredClusterIT.BACKUP);

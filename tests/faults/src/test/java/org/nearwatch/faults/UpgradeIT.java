@@ -109,6 +109,35 @@ class UpgradeIT {
     }
   }
 
+  /** The stored cluster of 0.4.0 stays at level 1 under 0.5.0, until somebody finalizes it. */
+  @Test
+  @EnabledIfSystemProperty(named = "faults.previous", matches = ".+")
+  void atTheFirstLevelAnUpgradeInTurnIsRefusedAndAFullStopFinalizes() throws Exception {
+    first = Path.of(System.getProperty("faults.previous")).toRealPath();
+    Path dir = Programs.freshFolder("upgrade-from-level-1");
+    Programs.run("tar", "-xzf", "src/test/fixtures/listings-0.4.0.tar.gz", "-C", dir);
+    Ledger ledger = Ledger.read(dir.resolve(StoredClusterIT.LEDGER));
+    Path file = dir.resolve(StoredClusterIT.DESCRIPTION);
+    try (var old = Cluster.described(first, dir, file, StoredClusterIT.PORT)) {
+      for (String name : List.of("log-1", "store-1", "matcher-1", "planner-1")) {
+        old.awaitHealthy();
+        NodeProcess node = old.node(name);
+        node.terminate();
+        node.start(word -> word.replace(first.toString(), Programs.HOME.toString()));
+        await(node + " to be refused", () -> !node.isAlive());
+        assertThat(node.log).content().contains("cannot be upgraded in turn");
+        node.start();
+      }
+      assertThat(old.awaitHealthy().required("format_level").asInt()).isEqualTo(1);
+      ledger.assertStore(old);
+    }
+    try (var started = Cluster.described(dir, file, StoredClusterIT.PORT)) {
+      started.awaitStatus(
+          "the finalize", now -> now.path("format_level").asInt() == NextRelease.LEVEL - 1);
+      ledger.assertStore(started);
+    }
+  }
+
   /** As if the nodes stood on three machines, by their numbers. */
   private List<NodeProcess> machine(int number) {
     return cluster.nodes.stream().filter(node -> node.name.endsWith("-" + number)).toList();

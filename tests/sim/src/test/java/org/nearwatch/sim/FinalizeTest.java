@@ -14,15 +14,16 @@ import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.plan.Step;
+import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.delivery.ReadOutcome;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.testkit.SimDisk;
 
 /** Nodes play two releases that differ only in the format levels that they know. */
 class FinalizeTest extends FourMatchers {
-  private static final int OLD = 1;
-  private static final int NEW = 2;
-  private static final String RAISED = "level 2";
+  private static final int OLD = 2;
+  private static final int NEW = 3;
+  private static final String RAISED = "level 3";
   private static final List<String> ALL =
       List.of("log-1", "log-2", "log-3", "gateway", "router", "planner", "m1", "m2", "m3", "m4");
 
@@ -47,9 +48,21 @@ class FinalizeTest extends FourMatchers {
   }
 
   @Test
+  void aClusterAtTheFirstLevelFinalizesByItselfAfterAFullStopThoughPausedAndWithANodeDown() {
+    beginWith(FormatLevel.FIRST);
+    log.propose(new PlanChange(plan().version(), List.of(new Step.SetPaused(true))));
+    ALL.forEach(name -> machine(name).kill());
+    ALL.stream().filter(name -> !name.equals("m4")).forEach(name -> restart(name, NEW));
+
+    world.await("the new level", LIMIT_MILLIS, () -> plan().level() == NEW);
+    roll("m4", NEW);
+    assertServes();
+  }
+
+  @Test
   void itNamesTheNodesThatAreOlderOrDownAndCanBeRepeated() {
     beginWith(OLD);
-    assertThat(finalizeNow()).isEqualTo("level 1");
+    assertThat(finalizeNow()).isEqualTo("level 2");
     ALL.forEach(name -> roll(name, name.equals("log-2") ? OLD : NEW));
     machine("m3").kill();
     world.runFor(3000);
@@ -103,7 +116,7 @@ class FinalizeTest extends FourMatchers {
     roll(name, NEW);
 
     assertThat(stopped).containsOnlyKeys(name);
-    assertThat(stopped.get(name)).contains("the cluster is at format level 2");
+    assertThat(stopped.get(name)).contains("the cluster is at format level 3");
     assertServes();
   }
 

@@ -52,8 +52,8 @@ final class QuestionLink implements LinkHandler {
   /** Calls back once, later: with null if the matcher refuses, or is lost. */
   void ask(PageQuestion wanted, Consumer<@Nullable Page> done) {
     Withheld withheld = wanted.withheld();
-    boolean canBeNamed = !withheld.areTooMany() && link.version() >= ChangeProtocol.WITHHOLDING;
-    PageQuestion question = (withheld.areAny() && !canBeNamed) ? wanted.owingAll() : wanted;
+    PageQuestion question =
+        (withheld.areAny() && withheld.areTooMany()) ? wanted.owingAll() : wanted;
     open.put(++ids, new Open(question, loop.nowMillis(), done));
     question.write(out.clear().varint(ids));
     link.send(out);

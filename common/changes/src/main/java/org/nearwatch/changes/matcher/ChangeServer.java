@@ -338,8 +338,7 @@ public final class ChangeServer {
 
   /** A post that has left its result since may no longer be stored. */
   private void send(Link link, Asked asked, PageDraft draft, Reply kind) {
-    boolean mayWithhold = link.version() >= ChangeProtocol.WITHHOLDING;
-    if (!draft.write(out.clear().u8(kind.ordinal()).varint(asked.id()), overdue, mayWithhold)) {
+    if (!draft.write(out.clear().u8(kind.ordinal()).varint(asked.id()), overdue)) {
       refuse(link, asked);
       return;
     }

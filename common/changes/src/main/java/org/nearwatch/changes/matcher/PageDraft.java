@@ -111,11 +111,8 @@ final class PageDraft {
     }
   }
 
-  /**
-   * Appends as many results as fit in a page. False if the matcher lacks a record of its own, or a
-   * result must be withheld and the gateway could not be told so.
-   */
-  boolean write(WireWriter out, OverdueMatches overdue, boolean mayWithhold) {
+  /** Appends as many results as fit in a page. False if the matcher lacks a record of its own. */
+  boolean write(WireWriter out, OverdueMatches overdue) {
     LongSet withheld = new LongOpenHashSet(0);
     long owedAfter = Waits.NONE.owedAfter();
     for (ChangedResult change : found.changes()) {
@@ -124,9 +121,6 @@ final class PageDraft {
         owedAfter = Math.min(owedAfter, its.owedAfter());
         withheld.add(change.key().position());
       }
-    }
-    if (!withheld.isEmpty() && !mayWithhold) {
-      return false;
     }
     Waits waits =
         new Waits(

@@ -27,10 +27,7 @@ import org.nearwatch.core.wire.Format;
  * </pre>
  */
 public final class ChangeProtocol {
-  public static final Format SERVICE = new Format("nearwatch-changes", 3).raisedAt(2);
-
-  /** The version from which pages and questions name {@link Withheld} results. */
-  public static final int WITHHOLDING = 4;
+  public static final Format SERVICE = new Format("nearwatch-changes", 4);
 
   /** Stands in place of a question's id. */
   public static final long AIMS = 0;

@@ -12,7 +12,7 @@ import org.nearwatch.core.wire.WireWriter;
 public record Waits(long owedAfter, Withheld withheld) {
   public static final Waits NONE = new Waits(Long.MAX_VALUE, Withheld.NONE);
 
-  /** In place of the second number, from {@link ChangeProtocol#WITHHOLDING} on. */
+  /** In place of the second number. */
   private static final long WITHHELD_FOLLOW = -1;
 
   /** For one subscription, whose matches the reader has up to a position. */
@@ -28,7 +28,7 @@ public record Waits(long owedAfter, Withheld withheld) {
     return !equals(NONE);
   }
 
-  /** The second number tells a gateway of 0.4.0 that its progress must wait for them. */
+  /** Of the second number, a reader heeds only {@link #WITHHELD_FOLLOW}. */
   void write(WireWriter out) {
     out.i64(owedAfter);
     if (withheld.areAny()) {

@@ -245,9 +245,7 @@ class PageSearchTest {
           PageSearch.run(
               engine, history, question, 1 + random.nextInt(1000), PageSearch.Recalling.NONE);
       var out = new WireWriter();
-      assertThat(
-              new PageDraft(question, some, records::get, 1, 1)
-                  .write(out, NONE_OVERDUE, /* mayWithhold= */ false))
+      assertThat(new PageDraft(question, some, records::get, 1, 1).write(out, NONE_OVERDUE))
           .isTrue();
       Page page = Page.read(question, false, new WireReader(out.toBytes()));
       page.forEach(

@@ -31,8 +31,11 @@ public record Upgrade(int level, int target, List<String> older, List<String> do
         names.stream().filter(name -> !roster.isUp(name)).toList());
   }
 
-  /** What has a first plan begin at the highest level that all who are up know. */
-  public static List<Step> foundingSteps(Roster roster) {
+  /**
+   * What takes a plan from the first level to the highest that all who are up know. That needs no
+   * operator: the plan is new, or all nodes were stopped for the upgrade.
+   */
+  public static List<Step> stepsFromFirstLevel(Roster roster) {
     int known =
         roster.sightings().keySet().stream()
             .filter(roster::isUp)

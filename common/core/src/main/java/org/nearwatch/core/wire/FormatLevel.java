@@ -12,6 +12,11 @@ public final class FormatLevel {
   /** That of release 0.4.0, which also takes all that earlier ones have stored to be at it. */
   public static final int FIRST = 1;
 
+  /** Why a cluster at that level is not upgraded in turn. */
+  public static final String NOT_IN_TURN =
+      "a cluster at format level 1 cannot be upgraded in turn. Stop all its nodes, and start them"
+          + " all on the new release. Or finalize it on 0.5.0 first";
+
   /** The highest that this release knows. */
   private static final int NEWEST = 3;
 
@@ -49,6 +54,17 @@ public final class FormatLevel {
   /** The level that writers obey. It may trail the plan's, so readers take every level. */
   public int current() {
     return current;
+  }
+
+  /** Whether this process or its folder has met a later level than the first. */
+  public boolean isPastFirst() {
+    return Math.max(marked, current) > FIRST;
+  }
+
+  /** What stops a node whose log is kept by an earlier release, at the first level. */
+  public static Format.UnknownVersionException notInTurn() {
+    return new Format.UnknownVersionException(
+        "the log runs an earlier release, and " + NOT_IN_TURN);
   }
 
   /** Throws {@link Format.UnknownVersionException}, which stops a node, if it lacks that level. */
