@@ -4,7 +4,9 @@
 
 **How it showed.** Up to five last rows could go unnoticed, and three more for each new row at the top. So "a few" was 305 for an export with 100 new rows that has the newest first.
 
-## No complete fix is possible
+Since 0.6.0 such a file [withdraws nothing](#the-fix-ask-for-the-missing-fact). The sections before that are the way there, and their tests are gone with their code.
+
+## No guess can be right
 
 Let Monday's table have the rows 1 to 100. On one Tuesday, 96 to 100 are sold. On another, nothing is sold, and the writer dies after row 95. Both Tuesdays give the same bytes, and the ledger and the cluster are the same too.
 So a load does the same on both. It withdraws five listings that are for sale, or keeps five that are sold, or refuses a sound night. Only a fact from outside the file tells them apart, and `--rows` is that fact.
@@ -28,3 +30,22 @@ To keep the five for a night is also a wrong answer, and a far more frequent one
 **Cost.** After a night with over five new rows, a night with none on which the newest listing is sold needs `--rows` or `--max-withdrawals`. So does the first night on which an export sheds its oldest rows.
 
 **Looked at again,** for a default that never withdraws on doubt. To hold the last rows for one more night keeps a dealer's sold car live for a day, each time that it is the last in the file. To refuse stops the whole load as often. Both trade a rare wrong answer, which the next load mends, for a frequent one, so nothing was changed.
+
+## The fix: ask for the missing fact
+
+Our wrong guess was that the proof above rules out a fix. It rules out only guessing. A refusal is no wrong answer, and its cost is paid once, when the nightly job is written. The signs still let 95 of 100 rows withdraw five listings, with exit 0.
+
+| option | verdict |
+|---|---|
+| Put the rows, withdraw none, and say so | Sold listings stay live for good in a job whose notes nobody reads |
+| Refuse every unproven file that has a ledger | Simplest, but it also refuses the first load, which withdraws nothing |
+| **Refuse if an earlier id is missing, and warn on the nights on which none is** | Kept |
+| Name the file's own count in the refusal, as before | It gets pasted, and proves nothing |
+| **`--whole`, for a caller that has seen the writer's exit status** | Kept beside `--rows`. A count from a second query races with sales, so some callers have no true one. It is refused for a pipe |
+
+`LastRows`, the ledger's habits and the comparison of orders are deleted. The limit of a fifth stays, since a wrong query gives a whole file. So do the signs of a cut inside the last value, which loses no id.
+The ledger's format is unchanged, with a word in it that is no longer read.
+
+**`--previous` is deleted too.** It needed the user to know which exports had been partly sent, and could not know what a restore had brought back, so sold listings stayed live. A ledger does both. And a load that cannot be fenced now refuses, where it only said so.
+
+**Tests.** `LoadPlanTest.aFileThatDoesNotProveItsEndWithdrawsNone`, `aFileProvesItsEndOrItsCallerVouchesForIt` and `aLoadThatCannotBeFencedSendsNothing`.

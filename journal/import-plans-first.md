@@ -1,5 +1,7 @@
 # A load plans first, and then acts
 
+The signs of lost last rows and `--previous` [have since been deleted](bug-table-loses-last-rows.md#the-fix-ask-for-the-missing-fact).
+
 **The problem.** `post --replace --previous` wrote while it read, and took every absence for a sale. With no fault in the cluster, a tester of imports had it withdraw 357 of 397 listings for a file that ended early, and all of them for an API's error message.
 See [the cut export](bug-export-ends-early.md), [misread rows](bug-misread-rows-withdraw.md) and [sold listings that stay](bug-sold-listings-stay.md).
 

@@ -203,8 +203,8 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
       require(!replace || id != null || file != null, "--replace needs an --id, or a FILE.");
       require(
           !load.areGiven() || (replace && file != null),
-          "--ledger, --previous, --source, --max-withdrawals and --ignore-changes need --replace"
-              + " and a FILE.");
+          "--ledger, --whole, --source, --max-withdrawals, --ignore-changes, --numbers and --texts"
+              + " need --replace and a FILE.");
       require(!replace || resume == null, "With --replace, just run it again, without --resume.");
       if (lifetimeSeconds != null) {
         require(lifetimeSeconds > 0, "--lifetime must be above 0, got " + lifetimeSeconds + ".");

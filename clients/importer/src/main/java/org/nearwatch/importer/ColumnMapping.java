@@ -2,7 +2,6 @@ package org.nearwatch.importer;
 
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.io.Writer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -57,6 +56,7 @@ final class ColumnMapping {
   final WriteKind kind;
   final Notation notation;
   final AttributeColumns attributes;
+  final IgnoredColumns ignored = new IgnoredColumns();
   private final PrintWriter notes;
   private final Set<String> noted = new HashSet<>();
 
@@ -89,22 +89,6 @@ final class ColumnMapping {
       }
     }
     paths = chosenNames().stream().filter(name -> name.contains(".")).toList();
-  }
-
-  /**
-   * For an earlier export, which may lack any of today's other columns. An id is taken as it
-   * stands, since an earlier release or other options may have stored it so.
-   */
-  ColumnMapping forIds() {
-    List<String> choices =
-        WriteKind.WITHDRAW.fields().stream()
-            .filter(chosen::containsKey)
-            .map(field -> field + "=" + String.join(",", chosen.getOrDefault(field, List.of())))
-            .toList();
-    var asTheyStand = new Notation();
-    asTheyStand.ids = Notation.IdForm.TEXT;
-    return new ColumnMapping(
-        WriteKind.WITHDRAW, choices, asTheyStand, new PrintWriter(Writer.nullWriter()));
   }
 
   /** The value of an id, a key or an owner. */
@@ -199,8 +183,8 @@ final class ColumnMapping {
     Map<String, List<Integer>> sources = new HashMap<>();
     List<String> fields = new ArrayList<>(Collections.nCopies(names.size(), OTHER));
     for (String field : kind.fields()) {
-      boolean ignored = isLocated && (field.equals("lat") || field.equals("lon"));
-      List<Integer> columns = ignored ? List.of() : sources(field, names);
+      boolean isGiven = isLocated && (field.equals("lat") || field.equals("lon"));
+      List<Integer> columns = isGiven ? List.of() : sources(field, names);
       if (columns.size() > 1 && !chosen.containsKey(field) && !isMadeText(field, names)) {
         throw new IllegalArgumentException(
             "%s is given twice, by %s; keep one, or choose with --column %1$s=NAME"
@@ -210,7 +194,10 @@ final class ColumnMapping {
         noteLookalike(field, names);
       }
       sources.put(field, columns);
-      columns.forEach(column -> fields.set(column, field));
+      for (int column : columns) {
+        ignored.refuseIfChosen(names.get(column), field);
+        fields.set(column, field);
+      }
     }
     if (isMadeText("text", names)) {
       List<Integer> parts = sources("text", names);
@@ -226,6 +213,7 @@ final class ColumnMapping {
     for (int column = 0; column < names.size(); column++) {
       if (fields.get(column).equals(OTHER)) {
         others.add(column);
+        ignored.see(names.get(column));
       }
     }
     noteOthers(others.stream().map(names::get).filter(name -> !RowLayout.isUnnamed(name)).toList());

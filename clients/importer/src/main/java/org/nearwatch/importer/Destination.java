@@ -11,7 +11,6 @@ import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -44,18 +43,14 @@ public interface Destination {
   Instant time() throws InterruptedException;
 
   /**
-   * Makes its puts and withdrawals fail once anybody claims the source again. Says whether the
-   * cluster can see to that.
+   * Makes its puts and withdrawals fail once anybody claims the source again.
    *
-   * @throws IOException if a load that began later has claimed it
+   * @throws IOException if a load that began later has claimed it, or the cluster cannot fence
    */
-  boolean claim(String source) throws IOException, InterruptedException;
+  void claim(String source) throws IOException, InterruptedException;
 
-  /**
-   * A number that changes with each restore and forced recovery. Only a cluster that has enforced
-   * the {@link #claim} can tell.
-   */
-  OptionalLong era() throws InterruptedException;
+  /** A number that changes with each restore and forced recovery. */
+  long era() throws InterruptedException;
 
   /** Whether every first equal put of this {@link #era} has left a trace. */
   default boolean hasNotedEqualPuts() throws InterruptedException {
@@ -77,7 +72,7 @@ public interface Destination {
     }
 
     @Override
-    public boolean claim(String source) throws IOException, InterruptedException {
+    public void claim(String source) throws IOException, InterruptedException {
       try {
         claim = client.claim(source, began);
       } catch (NearwatchException refusal) {
@@ -90,21 +85,23 @@ public interface Destination {
         }
         throw refusal;
       }
-      return claim.isEnforced();
+      if (!claim.isEnforced()) {
+        throw new IOException(
+            "the cluster cannot fence a load, so nothing was sent; finish its upgrade with"
+                + " `nearwatch finalize`");
+      }
     }
 
     /** Either counts as a claim of every source, so of one that nobody claims too. */
     @Override
-    public OptionalLong era() throws InterruptedException {
-      return claim == null || !claim.isEnforced()
-          ? OptionalLong.empty()
-          : OptionalLong.of(unclaimed("epoch"));
+    public long era() throws InterruptedException {
+      return unclaimed("epoch");
     }
 
     /** The log dates a leap only if it was finalized by then, as renewals need. */
     @Override
     public boolean hasNotedEqualPuts() throws InterruptedException {
-      return era().isPresent() && unclaimed("age_ms") < SourceClaim.MOST_AGE_MILLIS;
+      return unclaimed("age_ms") < SourceClaim.MOST_AGE_MILLIS;
     }
 
     private long unclaimed(String field) throws InterruptedException {
@@ -118,7 +115,6 @@ public interface Destination {
         case POST -> client.post(fields);
         case PUT -> claim == null ? client.put(fields) : claim.put(fields);
         case SUBSCRIBE -> client.subscribe(fields);
-        case WITHDRAW -> withdraw(fields.path("id").asText());
       };
     }
 
@@ -186,9 +182,7 @@ public interface Destination {
     }
 
     @Override
-    public boolean claim(String source) {
-      return true;
-    }
+    public void claim(String source) {}
 
     @Override
     public CompletableFuture<Receipt> send(WriteKind kind, ObjectNode fields) {
@@ -201,8 +195,8 @@ public interface Destination {
     }
 
     @Override
-    public OptionalLong era() {
-      return OptionalLong.empty();
+    public long era() {
+      return LoadLedger.NO_ERA;
     }
 
     @Override

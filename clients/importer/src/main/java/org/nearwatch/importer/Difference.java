@@ -1,6 +1,7 @@
 package org.nearwatch.importer;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.text.Normalizer;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.client.Json;
 
 /**
@@ -19,8 +21,17 @@ import org.nearwatch.client.Json;
  * night to the next, and none of that is a change.
  */
 final class Difference {
-  /** One field, or one member of {@code data} or {@code attributes}. */
-  record Change(String field, String name, JsonNode now, JsonNode before) {
+  /**
+   * One field, or one member of {@code data} or {@code attributes}.
+   *
+   * @param doubt there if it is a change only as far as a number's spelling is one
+   */
+  record Change(
+      String field,
+      String name,
+      JsonNode now,
+      JsonNode before,
+      DecimalColumns.@Nullable Open doubt) {
     boolean isOfData() {
       return field.equals("data");
     }
@@ -35,6 +46,9 @@ final class Difference {
 
   private final DecimalColumns decimals;
 
+  /** Of the value that is being compared. */
+  private DecimalColumns.@Nullable Open doubt;
+
   Difference(ObjectNode row, ObjectNode live, DecimalColumns decimals) {
     this.decimals = decimals;
     JsonNode now = treeOf(row);
@@ -44,10 +58,10 @@ final class Difference {
       JsonNode other = before.path(field);
       if (hasMembers(one) && hasMembers(other)) {
         for (String name : namesIn(one, other)) {
-          compare(new Change(field, name, one.path(name), other.path(name)));
+          compare(field, name, one.path(name), other.path(name));
         }
       } else {
-        compare(new Change(field, field, one, other));
+        compare(field, field, one, other);
       }
     }
   }
@@ -64,22 +78,21 @@ final class Difference {
         : value.asText();
   }
 
-  private void compare(Change change) {
-    JsonNode now = change.now();
-    JsonNode before = change.before();
+  private void compare(String field, String name, JsonNode now, JsonNode before) {
+    doubt = null;
     boolean isSame =
         now.equals(before)
-            || switch (change.field()) {
+            || switch (field) {
               case "lat", "lon" -> now.isNumber() && e7(now) == e7(before);
               case "keywords" -> sorted(now).equals(sorted(before));
               case "expires_at" -> isSameTime(now.asText(), before.asText());
               case "text" -> plain(now.asText()).equals(plain(before.asText()));
               // Filters compare texts byte for byte.
               case "attributes" -> isSameNumber(now, before) || isSpoiled(now, before);
-              default -> isSameData(change.name(), now, before);
+              default -> isSameData(name, now, before);
             };
-    if (!isSame) {
-      changes.add(change);
+    if (!isSame || doubt != null) {
+      changes.add(new Change(field, name, now, before, isSame ? doubt : null));
     }
   }
 
@@ -107,18 +120,25 @@ final class Difference {
   }
 
   private boolean isSameCell(String name, String one, String other) {
-    if (decimals.areSame(name, one, other)) {
+    if (one.equals(other)) {
       return true;
-    } else if (one.startsWith("{") && other.startsWith("{") && !one.equals(other)) {
+    }
+    DecimalColumns.Verdict verdict = decimals.compare(name, one, other);
+    if (verdict instanceof DecimalColumns.Open open) {
+      doubt = open;
+      return true;
+    } else if (verdict == DecimalColumns.Known.SAME) {
+      return true;
+    } else if (one.startsWith("{") && other.startsWith("{")) {
       try {
         return isSameData(name, Json.parse(one, Json::tree), Json.parse(other, Json::tree));
       } catch (IOException _) {
         return false;
       }
-    } else if (!one.equals(other) && isSameTime(one.replace(' ', 'T'), other.replace(' ', 'T'))) {
+    } else if (isSameTime(one.replace(' ', 'T'), other.replace(' ', 'T'))) {
       return true;
     }
-    return TRUTH.matcher(one).matches() ? one.equalsIgnoreCase(other) : one.equals(other);
+    return TRUTH.matcher(one).matches() && one.equalsIgnoreCase(other);
   }
 
   private static boolean isSameNumber(JsonNode one, JsonNode other) {
@@ -134,7 +154,7 @@ final class Difference {
         && Math.abs(number.asDouble()) < 0x1p53;
   }
 
-  private static boolean isSameTime(String one, String other) {
+  static boolean isSameTime(String one, String other) {
     try {
       return OffsetDateTime.parse(one).isEqual(OffsetDateTime.parse(other));
     } catch (DateTimeParseException _) {
@@ -170,8 +190,17 @@ final class Difference {
     return names;
   }
 
+  /** Missing if the row has none, or is one that is rejected when it is sent. */
+  static JsonNode dataOf(ObjectNode row) {
+    try {
+      return row.has("data") ? treeOf(row).path("data") : MissingNode.getInstance();
+    } catch (IllegalArgumentException _) {
+      return MissingNode.getInstance();
+    }
+  }
+
   /** The fields hold their JSON as it was spelled. */
-  static JsonNode treeOf(ObjectNode fields) {
+  private static JsonNode treeOf(ObjectNode fields) {
     try {
       return Json.parse(Json.line(fields), Json::tree);
     } catch (IOException e) {

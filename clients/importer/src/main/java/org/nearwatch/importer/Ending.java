@@ -19,10 +19,6 @@ record Ending(Mark mark, long rows, @Nullable String moreRows) {
     /** The footer of one of several tables, of which more may be missing. */
     LATER_FOOTER,
     /** The bracket that closes the list of rows. */
-    END_OF_LIST;
-
-    boolean provesWhole() {
-      return this == FOOTER || this == END_OF_LIST;
-    }
+    END_OF_LIST
   }
 }

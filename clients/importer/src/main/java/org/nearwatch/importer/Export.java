@@ -18,8 +18,6 @@ import org.nearwatch.client.Json;
 final class Export {
   static final int ABSENT = -1;
 
-  final DecimalColumns decimals;
-
   private final Destination destination;
   private final Instant began = Instant.now().truncatedTo(ChronoUnit.SECONDS);
   private @Nullable Instant agreedTime;
@@ -36,13 +34,11 @@ final class Export {
 
   Export(Destination destination) {
     this.destination = destination;
-    decimals = new DecimalColumns(new LivePosts(destination));
     numbers.defaultReturnValue(ABSENT);
   }
 
   void add(String id, Rows.Row row) throws InterruptedException {
     int number = enter(id);
-    decimals.see(id, row.fields());
     if (!running.get(number) && !hasExpired(row)) {
       running.set(number);
       contents.set(number, contentOf(row));

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
 
 /** Reads live posts by id, many at a time. */
 final class LivePosts {
@@ -51,7 +52,7 @@ final class LivePosts {
   Set<String> among(Set<String> ids) throws InterruptedException {
     var search = new Search();
     for (String id : ids) {
-      search.add(id, Long.MAX_VALUE);
+      search.add(id, _ -> true);
     }
     return search.found();
   }
@@ -61,14 +62,9 @@ final class LivePosts {
     private final Set<String> found = new ConcurrentSkipListSet<>();
     private final Queue<CompletableFuture<?>> asked = new ArrayDeque<>();
 
-    /** A post that was stored after {@code storedBy} does not count. */
-    void add(String id, long storedBy) throws InterruptedException {
-      asked.add(
-          lookUp(id)
-              .thenAccept(
-                  post ->
-                      post.filter(live -> live.position() <= storedBy)
-                          .ifPresent(_ -> found.add(id))));
+    /** The test may run on any thread. */
+    void add(String id, Predicate<Destination.Live> counts) throws InterruptedException {
+      asked.add(lookUp(id).thenAccept(post -> post.filter(counts).ifPresent(_ -> found.add(id))));
       if (asked.size() > AT_ONCE) {
         asked.remove().join();
       }

@@ -36,15 +36,12 @@ import org.nearwatch.runtime.OwnerOnly;
  *
  * <pre>
  *   in gzip:  version:4  each id  an empty id
- *              the names of the {@link Shape}'s two parts  era:8
+ *             the name of the export's {@link Ending.Mark}  a word that is not used  era:8
  *             each withdrawal's id and position:8, the newest first  an empty id
  *             whether older ones were dropped:1
  * </pre>
  */
 final class LoadLedger implements Closeable {
-  /** What an export shows of how the next should end. */
-  record Shape(Ending.Mark mark, LastRows.Habit habit) {}
-
   /** Hears the parts of an entry. */
   interface Visitor {
     /** In the export's order. */
@@ -56,7 +53,7 @@ final class LoadLedger implements Closeable {
   }
 
   /** What else an entry has. */
-  record Summary(Shape shape, long era, boolean hasDropped) {}
+  record Summary(Ending.Mark mark, long era, boolean hasDropped) {}
 
   static final long NO_ERA = -1;
 
@@ -114,8 +111,8 @@ final class LoadLedger implements Closeable {
       for (String id = in.readUTF(); !id.isEmpty(); id = in.readUTF()) {
         visitor.id(id);
       }
-      var shape =
-          new Shape(Ending.Mark.valueOf(in.readUTF()), LastRows.Habit.valueOf(in.readUTF()));
+      var mark = Ending.Mark.valueOf(in.readUTF());
+      var _ = in.readUTF();
       long era = in.readLong();
       for (String id = in.readUTF(); !id.isEmpty(); id = in.readUTF()) {
         visitor.withdrawal(id, in.readLong(), era);
@@ -124,10 +121,10 @@ final class LoadLedger implements Closeable {
       if (in.read() >= 0) {
         throw new ZipException("more follows the end");
       }
-      return new Summary(shape, era, hasDropped);
+      return new Summary(mark, era, hasDropped);
     } catch (EOFException | ZipException | UTFDataFormatException | IllegalArgumentException _) {
       throw new Refusal(
-          entry + " is damaged; delete it, and give the export of its load as --previous, once");
+          entry + " is damaged; delete it, and load the last good export again, whose ids it had");
     }
   }
 
@@ -136,15 +133,15 @@ final class LoadLedger implements Closeable {
   }
 
   /** After this, the ids outlast a power cut. */
-  void commit(Shape shape) throws IOException {
-    endIds(out, shape, NO_ERA);
+  void commit(Ending.Mark mark) throws IOException {
+    endIds(out, mark, NO_ERA);
     end(out, false);
   }
 
-  private static void endIds(DataOutputStream file, Shape shape, long era) throws IOException {
+  private static void endIds(DataOutputStream file, Ending.Mark mark, long era) throws IOException {
     file.writeUTF("");
-    file.writeUTF(shape.mark().name());
-    file.writeUTF(shape.habit().name());
+    file.writeUTF(mark.name());
+    file.writeUTF("UNKNOWN");
     file.writeLong(era);
   }
 
@@ -174,7 +171,7 @@ final class LoadLedger implements Closeable {
               file.writeUTF(id);
             }
           };
-      endIds(file, read(entry, ids).shape(), era);
+      endIds(file, read(entry, ids).mark(), era);
       for (Map.Entry<String, Long> each : withdrawn.entrySet()) {
         copy.write(each.getKey(), each.getValue());
       }

@@ -20,12 +20,9 @@ public final class LoadOptions {
   @Nullable Path ledger;
 
   @Option(
-      names = "--previous",
-      paramLabel = "FILE",
-      description =
-          "With --replace, withdraw the ids that this export has and FILE lacks. It may be"
-              + " repeated.")
-  List<Path> previous = new ArrayList<>();
+      names = "--whole",
+      description = "With --ledger, vouch that FILE is whole, since its writer has ended well.")
+  boolean isWhole;
 
   @Option(
       names = "--max-withdrawals",
@@ -39,6 +36,20 @@ public final class LoadOptions {
       split = ",",
       description = "With --replace, columns in data whose change is no edit, such as exported_at.")
   List<String> ignored = new ArrayList<>();
+
+  @Option(
+      names = "--numbers",
+      paramLabel = "NAME",
+      split = ",",
+      description = "With --replace, columns in data in which 4.5 for 4.50 is no edit.")
+  List<String> numbers = new ArrayList<>();
+
+  @Option(
+      names = "--texts",
+      paramLabel = "NAME",
+      split = ",",
+      description = "With --replace, columns in data in which 1.1 for 1.10 is an edit.")
+  List<String> texts = new ArrayList<>();
 
   @Option(
       names = "--source",
@@ -55,12 +66,13 @@ public final class LoadOptions {
     return "load:" + UUID.nameUUIDFromBytes(name.getBytes(UTF_8));
   }
 
-  /** Whether a row's absence withdraws its post. */
-  boolean withdrawsAbsent() {
-    return ledger != null || !previous.isEmpty();
-  }
-
   public boolean areGiven() {
-    return withdrawsAbsent() || mostWithdrawals != null || !ignored.isEmpty() || source != null;
+    return ledger != null
+        || isWhole
+        || mostWithdrawals != null
+        || source != null
+        || !ignored.isEmpty()
+        || !numbers.isEmpty()
+        || !texts.isEmpty();
   }
 }

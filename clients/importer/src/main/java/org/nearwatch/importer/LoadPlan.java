@@ -1,8 +1,5 @@
 package org.nearwatch.importer;
 
-import static java.util.Comparator.comparingInt;
-import static java.util.stream.Collectors.toSet;
-
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -11,16 +8,13 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.gateway.Problem;
-import org.nearwatch.importer.EarlierExport.Gone;
 import org.nearwatch.importer.Ending.Mark;
 
 /**
- * Finds all that a load would withdraw, before it writes. A withdrawal follows from a row's
- * absence, so it looks for every other way in which a row may have gone missing. See
- * journal/import-plans-first.md.
+ * Finds all that a load would withdraw, and all that it cannot decide, before it writes. A row's
+ * absence counts only in a file that is known to be whole. See journal/import-plans-first.md.
  */
 final class LoadPlan implements Rows.Sink {
   /** So many withdrawals are never unusual: a dealer with three cars sells two. */
@@ -31,10 +25,13 @@ final class LoadPlan implements Rows.Sink {
 
   private static final int MOST_LINES = 10;
 
+  /** It names no number, since the file's own count would prove nothing. */
+  private static final String COUNT = "give its writer's count of rows with --rows";
+
   final LoadDoubts doubts = new LoadDoubts();
 
   /** The ids that only earlier exports have, each once. */
-  final List<Gone> gone = new ArrayList<>();
+  final List<String> gone = new ArrayList<>();
 
   private final Rows.Checked file;
   private final Rows reader;
@@ -42,6 +39,8 @@ final class LoadPlan implements Rows.Sink {
   private final @Nullable LoadLedger ledger;
   private final LoadOptions options;
   private final LivePosts live;
+  private final Puts puts;
+  private final Puts.Rehearsal rehearsal;
   private final Destination.DryRun checks = new Destination.DryRun();
   private final List<EarlierExport> earlier = new ArrayList<>();
   private final List<String> rejections = new ArrayList<>();
@@ -50,10 +49,7 @@ final class LoadPlan implements Rows.Sink {
   /** The ids that are gone or have expired. */
   private final Set<String> leaving = new HashSet<>();
 
-  private LastRows.Habit habit = LastRows.Habit.UNKNOWN;
   private boolean hasGoodRow;
-  private int lastId;
-  private int lastListing = Export.ABSENT;
 
   /** Null unless the last row has an id and a location. */
   private Rows.@Nullable Row lastRow;
@@ -64,43 +60,40 @@ final class LoadPlan implements Rows.Sink {
       Export today,
       @Nullable LoadLedger ledger,
       LoadOptions options,
-      LivePosts live) {
+      LivePosts live,
+      Puts puts) {
     this.file = file;
     this.reader = reader;
     this.today = today;
     this.ledger = ledger;
     this.options = options;
     this.live = live;
+    this.puts = puts;
+    rehearsal = puts.new Rehearsal();
   }
 
   /** Throws a {@link Refusal} for what the user must mend, and leaves the rest in the doubts. */
   void make(long era) throws IOException, InterruptedException {
     file.rows().into(this);
-    if (options.withdrawsAbsent()) {
+    if (hasGoodRow) {
+      reader.columns().ignored.requireSeen();
+    }
+    if (ledger != null) {
       refuseUnknownIds();
-      readEarlierExports();
+      readEarlierExports(ledger);
       refuseMangledIds();
     }
     leaving.removeIf(id -> !today.isOver(id));
-    for (EarlierExport each : earlier) {
-      each.gone.stream().filter(one -> leaving.add(one.id())).forEach(gone::add);
+    earlier.forEach(each -> each.gone().stream().filter(leaving::add).forEach(gone::add));
+    long withdrawals = live.areKnown() ? live.among(leaving).size() : gone.size();
+    judgeWithdrawals(withdrawals);
+    if (ledger != null && live.areKnown()) {
+      addReturned(ledger, era, withdrawals);
     }
     if (reader.marks().rows == null) {
       judgeEnding();
     }
-    Set<String> withdrawn =
-        live.areKnown() ? live.among(leaving) : gone.stream().map(Gone::id).collect(toSet());
-    judgeWithdrawals(withdrawn);
-    earlier.stream()
-        .max(comparingInt(each -> each.shared.cardinality()))
-        .ifPresent(nearest -> habit = lastRowsOf(nearest, withdrawn).habit());
-    if (ledger != null && live.areKnown()) {
-      addReturned(ledger, era, withdrawn.size());
-    }
-  }
-
-  LoadLedger.Shape shape() {
-    return new LoadLedger.Shape(file.ending().mark(), habit);
+    rehearsal.questions().forEach(doubts::ask);
   }
 
   @Override
@@ -114,9 +107,11 @@ final class LoadPlan implements Rows.Sink {
     enter(id);
     if (today.hasExpired(row)) {
       leaving.add(id);
+    } else if (live.areKnown() && today.isFirstRunning(id, row)) {
+      rehearsal.add(id, row.fields());
     }
+    reader.columns().ignored.seeData(row.fields());
     lastRow = row.fields().has("lat") ? row : null;
-    lastListing = lastRow == null ? lastListing : lastId;
     if (!hasGoodRow) {
       try {
         checks.check(WriteKind.PUT, row.fields());
@@ -143,7 +138,6 @@ final class LoadPlan implements Rows.Sink {
   }
 
   private void enter(String id) throws IOException {
-    lastId = today.numberOf(id);
     if (ledger != null && Ids.canBeStored(id)) {
       ledger.add(id);
     }
@@ -165,12 +159,9 @@ final class LoadPlan implements Rows.Sink {
     }
   }
 
-  private void readEarlierExports() throws IOException, InterruptedException {
-    for (Path entry : ledger == null ? List.<Path>of() : ledger.entries()) {
-      earlier.add(EarlierExport.ofLedger(entry, today));
-    }
-    for (Path export : options.previous) {
-      earlier.add(EarlierExport.ofFile(export, reader, today, reader.columns()::note));
+  private void readEarlierExports(LoadLedger from) throws IOException, InterruptedException {
+    for (Path entry : from.entries()) {
+      earlier.add(EarlierExport.of(entry, today));
     }
     if (earlier.isEmpty()) {
       reader.columns().note("the ledger is empty, so this is taken for the first load");
@@ -183,13 +174,13 @@ final class LoadPlan implements Rows.Sink {
       return;
     }
     for (EarlierExport each : earlier) {
-      for (Gone one : each.gone) {
-        for (String form : Ids.mangledForms(one.id())) {
+      for (String id : each.gone()) {
+        for (String form : Ids.mangledForms(id)) {
           int number = today.numberOf(form);
-          if (number != Export.ABSENT && (!each.shared.get(number) || today.isRepeated(number))) {
+          if (number != Export.ABSENT && (!each.shared().get(number) || today.isRepeated(number))) {
             throw new Refusal(
                 "the id \"%s\" is gone, and another program seems to have made \"%s\" of it; %s"
-                    .formatted(one.id(), form, Ids.CURE));
+                    .formatted(id, form, Ids.CURE));
           }
         }
       }
@@ -198,17 +189,41 @@ final class LoadPlan implements Rows.Sink {
 
   private void judgeEnding() throws InterruptedException {
     Ending ending = file.ending();
-    if (options.withdrawsAbsent() && ending.rows() == 0) {
-      mayBeCut("it has no rows");
-    } else if (options.withdrawsAbsent() && ending.moreRows() != null) {
-      mayBeCut("it has " + ending.moreRows());
-    } else if (!ending.mark().provesWhole()
-        && ending.mark() != Mark.LATER_FOOTER
-        && (endedBefore(Mark.FOOTER) || endedBefore(Mark.LATER_FOOTER))) {
-      mayBeCut("it lacks the footer that the export before it had");
-    } else if (ending.mark() != Mark.NOTHING) {
+    if (ledger != null && ending.rows() == 0) {
+      doubts.add("the file may have ended early, since it has no rows", "--rows 0");
+    } else if (ledger != null && ending.moreRows() != null) {
+      doubts.ask(
+          "the file may have ended early, since it has %s; %s".formatted(ending.moreRows(), COUNT));
+    } else if (options.isWhole || provesItsEnd()) {
       return;
-    } else if (endedBefore(Mark.END_OF_ROW)) {
+    } else if (!gone.isEmpty()) {
+      mayBeCut(
+          "it lacks %,d of the earlier listings, and does not prove its end"
+              .formatted(gone.size()));
+    } else if (ending.mark() != Mark.LATER_FOOTER
+        && (endedBefore(Mark.FOOTER) || endedBefore(Mark.LATER_FOOTER))) {
+      mayBeCut("it lacks a footer that the export before it had");
+    } else if (ending.mark() == Mark.NOTHING) {
+      judgeLastValue();
+    }
+    if (ledger != null && doubts.isEmpty()) {
+      reader
+          .columns()
+          .note(
+              "the file does not prove its end, so a load that withdraws a listing will need --rows"
+                  + " or --whole");
+    }
+  }
+
+  /** The footer of the first of several tables does not. */
+  private boolean provesItsEnd() {
+    Mark mark = file.ending().mark();
+    return mark == Mark.END_OF_LIST || (mark == Mark.FOOTER && !endedBefore(Mark.LATER_FOOTER));
+  }
+
+  /** A file that lacks no id may still end inside a value. */
+  private void judgeLastValue() throws InterruptedException {
+    if (endedBefore(Mark.END_OF_ROW)) {
       mayBeCut("it ends without a line break, unlike the export before it");
     } else if (file.text().endsWithABlock()) {
       mayBeCut("it ends without a line break, at a multiple of 4 KiB");
@@ -218,22 +233,23 @@ final class LoadPlan implements Rows.Sink {
   }
 
   private boolean endedBefore(Mark mark) {
-    return earlier.stream().anyMatch(each -> each.mark == mark);
+    return earlier.stream().anyMatch(each -> each.mark() == mark);
   }
 
   private boolean isCutFromLivePost(Rows.Row row) throws InterruptedException {
     ObjectNode post =
         live.lookUp(String.valueOf(row.id())).join().map(Destination.Live::fields).orElse(null);
-    return post != null && new Difference(row.fields(), post, today.decimals).mayBeACut();
+    return post != null && puts.differenceOf(row.fields(), post).mayBeACut();
   }
 
   private void mayBeCut(String sign) {
-    doubts.add("the file may have ended early, since " + sign, "--rows " + file.ending().rows());
+    doubts.ask(
+        "the file may have ended early, since %s; %s, or add --whole if that program has ended well"
+            .formatted(sign, COUNT));
   }
 
   /** Only live posts count, since an export may keep its expired rows, and a load be repeated. */
-  private void judgeWithdrawals(Set<String> withdrawn) {
-    long count = withdrawn.size();
+  private void judgeWithdrawals(long count) {
     long listings = staying() + count;
     String what = "the load would withdraw %,d of %,d listings".formatted(count, listings);
     String option = "--max-withdrawals " + count;
@@ -243,22 +259,6 @@ final class LoadPlan implements Rows.Sink {
       }
     } else if (count > FEW && count * USUAL_SHARE > listings) {
       doubts.add(what + ", which is more than a fifth", option);
-    } else if (reader.marks().rows == null
-        && (!file.ending().mark().provesWhole() || endedBefore(Mark.LATER_FOOTER))) {
-      for (EarlierExport each : earlier) {
-        LastRows last = lastRowsOf(each, withdrawn);
-        if (last.count > (mayHaveDied(each) ? 0 : last.usual())) {
-          doubts.add(
-              what
-                  + ", and %,d %s, as if this one had ended early"
-                      .formatted(
-                          last.count,
-                          each.hasTodaysOrder()
-                              ? "are the last of the export before"
-                              : "is far more than are new"),
-              option);
-        }
-      }
     }
   }
 
@@ -266,21 +266,12 @@ final class LoadPlan implements Rows.Sink {
   private long staying() {
     var known = new BitSet();
     known.set(0, earlier.isEmpty() ? today.size() : 0);
-    earlier.forEach(each -> known.or(each.shared));
+    earlier.forEach(each -> known.or(each.shared()));
     leaving.stream()
         .mapToInt(today::numberOf)
         .filter(at -> at != Export.ABSENT)
         .forEach(known::clear);
     return known.cardinality();
-  }
-
-  /** Whether the file's writer may have ended with an error message, or died between two writes. */
-  private boolean mayHaveDied(EarlierExport before) {
-    return (lastRow == null && !before.shared.get(lastId)) || file.text().endsWithABlock();
-  }
-
-  private LastRows lastRowsOf(EarlierExport before, Set<String> withdrawn) {
-    return new LastRows(before, today, lastListing + 1, withdrawn);
   }
 
   /**
@@ -291,28 +282,27 @@ final class LoadPlan implements Rows.Sink {
   private void addReturned(LoadLedger from, long now, long withdrawals)
       throws IOException, InterruptedException {
     LivePosts.Search returned = live.new Search();
-    LongPredicate isPast = era -> era != now || now == LoadLedger.NO_ERA;
     var visitor =
         new LoadLedger.Visitor() {
           @Override
           public void withdrawal(String id, long position, long era) throws InterruptedException {
-            if (isPast.test(era) && today.numberOf(id) == Export.ABSENT) {
-              returned.add(id, position);
+            if (era != now && today.numberOf(id) == Export.ABSENT) {
+              returned.add(id, post -> post.position() <= position);
             }
           }
         };
     for (Path entry : from.entries()) {
       LoadLedger.Summary summary = LoadLedger.read(entry, visitor);
-      if (summary.hasDropped() && isPast.test(summary.era())) {
+      if (summary.hasDropped() && summary.era() != now) {
         reader
             .columns()
             .note(
-                "the ledger has only its last %,d withdrawals; if the cluster was restored from before those, give that time's export as --previous, once"
+                "the ledger has only its last %,d withdrawals; if the cluster was restored from before those, listings that were sold earlier may be live again, so withdraw those by id"
                     .formatted(LoadLedger.MOST_WITHDRAWALS));
       }
     }
     List<String> back = returned.found().stream().filter(leaving::add).toList();
-    back.forEach(id -> gone.add(new Gone(0, id)));
+    gone.addAll(back);
     long all = withdrawals + back.size();
     if (!back.isEmpty()
         && !live.showEqualPuts()

@@ -94,10 +94,10 @@ public final class Outcomes {
     add(new Pending(row.line(), label, receipt));
   }
 
-  /** The same, for an id that only an earlier export has, on this line or, in a ledger, on 0. */
-  void addWithdrawal(long line, String id, CompletableFuture<Receipt> receipt)
+  /** The same, for an id that only an earlier export has, and that so has no line. */
+  void addWithdrawal(String id, CompletableFuture<Receipt> receipt)
       throws IOException, InterruptedException {
-    add(new Pending(line, withdrawal(id), receipt));
+    add(new Pending(0, withdrawal(id), receipt));
   }
 
   /** The same, for a row that has expired. */

@@ -29,7 +29,6 @@ final class ReplacingImport extends Import {
 
   private long era = LoadLedger.NO_ERA;
   private boolean hasClaimed;
-  private volatile boolean isComplete;
 
   ReplacingImport(
       Destination destination,
@@ -45,12 +44,19 @@ final class ReplacingImport extends Import {
     this.source = source;
     today = new Export(destination);
     live = new LivePosts(destination);
-    puts = new Puts(destination, live, today.decimals, options.ignored);
+    reader.columns().ignored.choose(options.ignored);
+    var decimals = new DecimalColumns(options.numbers, options.texts, reader.columns().notation);
+    puts = new Puts(destination, live, decimals, reader.columns().ignored);
   }
 
   /** A pipe may be a live feed, which must neither stop a nightly load nor be stopped by one. */
   @Override
   public int run(Path file) throws IOException, InterruptedException {
+    if (options.isWhole && isPipe(file)) {
+      throw new IOException(
+          "--whole cannot be known of a pipe, whose writer may yet fail; save the export first, or"
+              + " give --rows");
+    }
     if (!isPipe(file) || needsWholeFile() || options.source != null) {
       claim();
     }
@@ -63,10 +69,8 @@ final class ReplacingImport extends Import {
   }
 
   private void claim() throws IOException, InterruptedException {
-    if (!hasClaimed && !destination.claim(source)) {
-      err.println(
-          "this load is not fenced, since the cluster's upgrade to 0.5.0 is not finalized; let no"
-              + " two loads run at once");
+    if (!hasClaimed) {
+      destination.claim(source);
     }
     hasClaimed = true;
   }
@@ -78,14 +82,14 @@ final class ReplacingImport extends Import {
 
   @Override
   public boolean needsWholeFile() {
-    return options.withdrawsAbsent() || options.mostWithdrawals != null;
+    return options.ledger != null || options.mostWithdrawals != null;
   }
 
   @Override
   public void prepare(Rows.Checked file) throws IOException, InterruptedException {
     try (LoadLedger opened = options.ledger == null ? null : new LoadLedger(options.ledger)) {
-      plan = new LoadPlan(file, reader, today, opened, options, live);
-      era = opened == null ? era : destination.era().orElse(LoadLedger.NO_ERA);
+      plan = new LoadPlan(file, reader, today, opened, options, live, puts);
+      era = opened == null ? era : destination.era();
       plan.make(era);
       // A dry run goes on, since its lines are how the user checks the export.
       if (!isDry || file.ending().rows() == 0) {
@@ -93,7 +97,7 @@ final class ReplacingImport extends Import {
       }
       file.text().requireAtRest();
       if (opened != null && !isDry) {
-        opened.commit(plan.shape());
+        opened.commit(file.ending().mark());
         ledger = opened;
       }
     }
@@ -139,18 +143,15 @@ final class ReplacingImport extends Import {
   void end() throws IOException, InterruptedException {
     if (plan != null) {
       outcomes.await();
-      for (EarlierExport.Gone each : plan.gone) {
-        outcomes.addWithdrawal(each.line(), each.id(), withdrawGone(each.id()));
+      for (String id : plan.gone) {
+        outcomes.addWithdrawal(id, withdrawGone(id));
       }
       plan.doubts.raise();
     }
     outcomes.await();
     puts.restlessColumns().forEach(note -> err.println(Typed.printable(note)));
-    if (outcomes.hasWithdrawnAll()) {
-      if (ledger != null) {
-        ledger.replaceEarlierLoads(era, today, LoadLedger.MOST_WITHDRAWALS);
-      }
-      isComplete = true;
+    if (ledger != null && outcomes.hasWithdrawnAll()) {
+      ledger.replaceEarlierLoads(era, today, LoadLedger.MOST_WITHDRAWALS);
     }
   }
 
@@ -176,18 +177,8 @@ final class ReplacingImport extends Import {
 
   @Override
   String howToRepeat() {
-    String safe =
-        outcomes.isFenced()
-            ? "load this file again only if it is the newest export"
-            : "the file is safe to load again, since a row that is stored changes nothing";
-    if (options.ledger != null || options.previous.isEmpty()) {
-      return safe;
-    }
-    return safe
-        + (isComplete
-            ? "\n"
-                + "the load is complete but for its rejected rows, so this file is the next"
-                + " --previous"
-            : "\nuntil a load is complete, keep each --previous, and give this file as one too");
+    return outcomes.isFenced()
+        ? "load this file again only if it is the newest export"
+        : "the file is safe to load again, since a row that is stored changes nothing";
   }
 }

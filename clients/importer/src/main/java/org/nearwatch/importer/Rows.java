@@ -74,11 +74,6 @@ record Rows(ColumnMapping columns, SyntaxMarks marks) {
         throws IOException, InterruptedException;
   }
 
-  /** Reads only the ids and the locations of an earlier export, and takes them as they stand. */
-  Rows forIds() {
-    return new Rows(columns.forIds(), marks.forIds());
-  }
-
   /** Reads what can be read only once, keeping it in {@code folder} unless it is a live feed. */
   void read(InputStream input, boolean isPipe, Path folder, Sink sink)
       throws IOException, InterruptedException {
@@ -115,7 +110,7 @@ record Rows(ColumnMapping columns, SyntaxMarks marks) {
     file.rows().into(sink);
   }
 
-  Checked check(FileText text) throws IOException, InterruptedException {
+  private Checked check(FileText text) throws IOException, InterruptedException {
     try {
       JsonRows.Form form = JsonRows.formOf(text.open());
       return form == null

@@ -1,7 +1,5 @@
 package org.nearwatch.importer;
 
-import static java.util.Objects.requireNonNullElse;
-
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -59,14 +57,4 @@ final class SyntaxMarks {
       paramLabel = "COUNT",
       description = "How many rows FILE has by its writer's count, which proves that it is whole.")
   @Nullable Long rows;
-
-  /** For the ids of an earlier export, whose other values need no answers. */
-  SyntaxMarks forIds() {
-    var marks = new SyntaxMarks();
-    marks.quotes = quotes;
-    marks.backslashes = requireNonNullElse(backslashes, Backslashes.TEXT);
-    marks.nulls = Null.TEXT;
-    marks.unplaced = Unplaced.REJECT;
-    return marks;
-  }
 }

@@ -7,11 +7,7 @@ import java.util.Locale;
 public enum WriteKind {
   POST,
   PUT,
-  SUBSCRIBE,
-  /** Those of an earlier export. Their locations only tell a row from any other line. */
-  WITHDRAW;
-
-  private static final List<String> OF_A_WITHDRAWAL = List.of("id", "lat", "lon");
+  SUBSCRIBE;
 
   private static final List<String> OF_A_POST =
       List.of("id", "lat", "lon", "text", "keywords", "attributes", "expires_at", "data");
@@ -44,7 +40,6 @@ public enum WriteKind {
     return switch (this) {
       case POST, PUT -> OF_A_POST;
       case SUBSCRIBE -> OF_A_SUBSCRIPTION;
-      case WITHDRAW -> OF_A_WITHDRAWAL;
     };
   }
 
@@ -58,7 +53,6 @@ public enum WriteKind {
     return switch (this) {
       case POST, PUT -> List.of(List.of("text", "keywords"));
       case SUBSCRIBE -> List.of(List.of("keywords"), List.of("k"));
-      case WITHDRAW -> List.of(List.of("id"));
     };
   }
 }

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.nearwatch.testkit.KnownBug;
 
 /** A nightly load withdraws what was sold, and nothing else. An apostrophe is a double quote. */
 class LoadPlanTest {
@@ -41,14 +40,14 @@ class LoadPlanTest {
 
   @Test
   void anUnusualShareNeedsTheOptionThatItsRefusalNames() throws Exception {
-    String previous = loadFirst(table(0, 100));
-    assertThat(refusalOf(table(60, 100), previous))
+    String ledger = loadFirst(table(0, 100));
+    assertThat(refusalOf(table(60, 100), ledger))
         .contains("withdraw 60 of 100 listings", "add --max-withdrawals 60\n");
-    assertThat(refusalOf(table(60, 100), previous, "--max-withdrawals=59")).contains("60 of 100");
-    assertThat(refusalOf(table(1000, 2000), previous)).contains("100 of 100");
-    assertThat(load(table(60, 100), previous, "--max-withdrawals=60")).isZero();
+    assertThat(refusalOf(table(60, 100), ledger, "--max-withdrawals=59")).contains("60 of 100");
+    assertThat(refusalOf(table(1000, 2000), ledger)).contains("100 of 100");
+    assertThat(loadWhole(table(60, 100), ledger, "--max-withdrawals=60")).isZero();
     assertThat(site.posts).hasSize(40);
-    assertThat(load(table(60, 100), previous)).as("a repeat withdraws none").isZero();
+    assertThat(loadWhole(table(60, 100), ledger)).as("a repeat withdraws none").isZero();
   }
 
   @Test
@@ -62,42 +61,62 @@ class LoadPlanTest {
 
   @ParameterizedTest
   @CsvSource({"100, 20, 100", "100, 0, 95", "100, -10, 85", "3, 0, 1"})
-  void anOrdinaryNightNeedsNoOption(int before, int from, int to) throws Exception {
-    assertThat(load(table(from, to), loadFirst(table(0, before)))).isZero();
+  void anOrdinaryNightNeedsNoLimit(int before, int from, int to) throws Exception {
+    assertThat(loadWhole(table(from, to), loadFirst(table(0, before)))).isZero();
     assertThat(site.posts).hasSize(to - from);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {99, 95, 90})
+  void aFileThatDoesNotProveItsEndWithdrawsNone(int kept) throws Exception {
+    String ledger = loadFirst(table(0, 100));
+    assertThat(site.err.toString()).contains("will need --rows or --whole");
+    for (String export :
+        List.of(table(0, kept), rows(OBJECT, 0, kept), table(-30, kept), table(100 - kept, 100))) {
+      assertThat(refusalOf(export, ledger, "--max-withdrawals=100"))
+          .contains("does not prove its end", "--rows", "--whole")
+          .doesNotContain("--rows " + kept);
+    }
+    assertThat(load(table(0, 101), ledger)).as("no row is missing").isZero();
+  }
+
   @Test
-  void aLateCutShowsInWhichIdsAreGoneUnlessTheFileProvesThatItIsWhole() throws Exception {
-    String previous = loadFirst(table(0, 100));
-    assertThat(refusalOf(table(0, 90), previous)).contains("10 are the last");
-    assertThat(refusalOf(table(0, 99), previous, "--rows=100")).contains("has 99 rows");
-    assertThat(load(table(0, 94), previous, "--rows=94")).isZero();
-    assertThat(load(table(0, 88) + "(88 rows)\n", previous)).isZero();
+  void aFileProvesItsEndOrItsCallerVouchesForIt() throws Exception {
+    String ledger = loadFirst(table(0, 100));
+    assertThat(refusalOf(table(0, 99), ledger, "--rows=100")).contains("has 99 rows");
+    assertThat(load(table(0, 97), ledger, "--whole")).isZero();
+    assertThat(load(table(0, 94), ledger, "--rows=94")).isZero();
+    assertThat(load(table(0, 88) + "(88 rows)\n", ledger)).isZero();
     String array = rows(OBJECT, 0, 82).lines().collect(joining(",", "[", "]"));
-    assertThat(load(array, previous)).isZero();
+    assertThat(load(array, ledger)).isZero();
     assertThat(site.posts).hasSize(82);
+  }
+
+  @Test
+  void nobodyCanVouchForAPipe() throws Exception {
+    assertThat(site.load(Path.of("/dev/null"), loadFirst(table(0, 2)), "--whole")).isOne();
+    assertThat(site.err.toString()).contains("--whole cannot be known of a pipe");
   }
 
   @Test
   void aFileMustEndAsTheOneBeforeItDid() throws Exception {
     String whole = table(0, 50) + "(50 rows)\n";
-    String previous = loadFirst(whole);
+    String ledger = loadFirst(whole);
     for (int size = whole.length() - 80; size < whole.length() - "s)\n".length(); size++) {
-      assertThat(refusalOf(whole.substring(0, size), previous)).containsAnyOf("footer", "line");
+      assertThat(refusalOf(whole.substring(0, size), ledger)).containsAnyOf("ended early", "line");
     }
     assertThat(refusalOf(table(0, 50).strip(), loadFirst(table(0, 50))))
-        .contains("without a line break", "add --rows 50\n");
+        .contains("without a line break", "--rows");
   }
 
   @Test
   void aWriterThatEndsNoFileWithALineBreakShowsACutInOtherWays() throws Exception {
-    String previous = loadFirst(table(0, 50).strip());
-    assertThat(refusalOf(table(0, 49).replaceFirst("500\n$", ""), previous))
+    String ledger = loadFirst(table(0, 50).strip());
+    assertThat(refusalOf(table(0, 50).replaceFirst("500\n$", ""), ledger))
         .contains("first part of a value");
     String block = (table(0, 50) + "new,1,2,car," + "9".repeat(4096)).substring(0, 4096);
     assertThat(refusalOf(block)).contains("4 KiB");
-    assertThat(load(table(0, 49).strip(), previous)).isZero();
+    assertThat(load(table(0, 51).strip(), ledger)).isZero();
   }
 
   @ParameterizedTest
@@ -114,26 +133,24 @@ class LoadPlanTest {
             + "{'type':'Point','coordinates':[2,1]},'properties':{'text':'car'}}],"
             + member
             + "}";
-    assertThat(refusalOf(page, loadFirst(table(0, 2)))).contains("may have ended early");
+    assertThat(refusalOf(page, loadFirst(table(0, 2)), "--whole")).contains("may have ended early");
     assertThat(load(page)).isZero();
   }
 
   @Test
   void anErrorMessageIsNoExportNorTheEndOfOne() throws Exception {
     String error = "{'id':'unauthorized','message':'The token has expired.'}\n";
-    String previous = loadFirst(rows(OBJECT, 0, 3));
-    assertThat(refusalOf(error, previous)).contains("no row is good");
-    assertThat(refusalOf(rows(OBJECT, 0, 2) + error, previous)).contains("ended early");
-    assertThat(refusalOf(table(0, 2) + "n2,1,2,car,1\0\0", previous)).contains("zero bytes");
-    assertThat(refusalOf(table(0, 2), "--previous=" + site.save(error)))
-        .contains("does not show what was loaded");
+    String ledger = loadFirst(rows(OBJECT, 0, 3));
+    assertThat(refusalOf(error, ledger)).contains("no row is good");
+    assertThat(refusalOf(rows(OBJECT, 0, 2) + error, ledger)).contains("ended early");
+    assertThat(refusalOf(table(0, 2) + "n2,1,2,car,1\0\0", ledger)).contains("zero bytes");
   }
 
   @Test
   void anExportWithNoRowsIsTakenOnlyOnItsWritersWord() throws Exception {
-    String previous = loadFirst(table(0, 2));
-    assertThat(refusalOf("[]", previous)).contains("add --rows 0\n");
-    assertThat(load("[]", previous, "--rows=0")).isZero();
+    String ledger = loadFirst(table(0, 2));
+    assertThat(refusalOf("[]", ledger, "--whole")).contains("add --rows 0\n");
+    assertThat(load("[]", ledger, "--rows=0")).isZero();
     assertThat(site.posts).isEmpty();
   }
 
@@ -163,21 +180,20 @@ class LoadPlanTest {
           """)
   void aMangledIdIsNoId(String id, String mangled) throws Exception {
     String export = "id;lat;lon;text\n%s;1;2;car\n12e345;1;2;van\n";
-    String previous = loadFirst(export.formatted(id));
-    assertThat(refusalOf(export.formatted(mangled), previous)).contains(mangled, "--ids text");
-    assertThat(load(export.formatted(mangled), previous, "--ids=text")).isZero();
+    String ledger = loadFirst(export.formatted(id));
+    assertThat(refusalOf(export.formatted(mangled), ledger)).contains(mangled, "--ids text");
+    assertThat(loadWhole(export.formatted(mangled), ledger, "--ids=text")).isZero();
     assertThat(site.posts).containsOnlyKeys(mangled, "12e345");
 
-    assertThat(load(export.formatted(id), "--previous=" + site.save(export.formatted(mangled))))
-        .isZero();
+    assertThat(loadWhole(export.formatted(id), ledger)).isZero();
     assertThat(site.posts).containsOnlyKeys(id, "12e345");
   }
 
   @Test
   void aRunningRowWinsOverAnExpiredOneWithItsId() throws Exception {
     String running = "a,1,2,car,2999-01-01T00:00Z\n";
-    String previous = loadFirst(EXPIRING + running);
-    assertThat(load(EXPIRING + "a,1,2,car,2020-01-01T00:00Z\n" + running, previous)).isOne();
+    String ledger = loadFirst(EXPIRING + running);
+    assertThat(load(EXPIRING + "a,1,2,car,2020-01-01T00:00Z\n" + running, ledger)).isOne();
     assertThat(site.posts).containsOnlyKeys("a");
     assertThat(site.alerts).isEmpty();
   }
@@ -207,7 +223,7 @@ class LoadPlanTest {
 
   @Test
   void anExportThatIsWrittenAnewDuringItsLoadIsLoadedAsItWas() throws Exception {
-    String previous = loadFirst(table(0, 20_000));
+    String ledger = loadFirst(table(0, 20_000));
     Path export = site.save(table(0, 20_000));
     site.beforeEachWrite =
         () -> {
@@ -218,16 +234,16 @@ class LoadPlanTest {
             throw new UncheckedIOException(e);
           }
         };
-    assertThat(site.load(export, previous)).isZero();
+    assertThat(site.load(export, ledger)).isZero();
     assertThat(site.err.toString()).contains("20,000 unchanged, 0 withdrawn");
   }
 
   @Test
   void aLoadSaysWhenTheClustersLifetimeWillRemoveUnchangedRows() throws Exception {
-    String previous = loadFirst(table(0, 3));
+    String ledger = loadFirst(table(0, 3));
     site.lifeEnd = Instant.parse("2099-01-01T00:00:00Z");
 
-    assertThat(site.load(site.save(table(0, 3)), previous)).isZero();
+    assertThat(site.load(site.save(table(0, 3)), ledger)).isZero();
 
     assertThat(site.err.toString()).contains("unchanged rows leave from 2099-01-01T00:00:00Z on");
   }
@@ -249,28 +265,12 @@ class LoadPlanTest {
   @Test
   void aRowWithABadLocationStillShowsItsId() throws Exception {
     String unplaced = "{'id':'n%d','text':'car','location':{'city':'Ulm'}}\n";
+    String ledger = loadFirst(rows(OBJECT, 0, 9));
     Path tuesday = site.save(rows(unplaced, 1, 2) + rows(OBJECT, 2, 9));
-    assertThat(site.load(tuesday, loadFirst(rows(OBJECT, 0, 9)))).isOne();
+    assertThat(site.load(tuesday, ledger, "--whole")).isOne();
     assertThat(site.posts).hasSize(8).containsKey("n1");
-    assertThat(site.err.toString()).contains("this file is the next --previous");
-    assertThat(load(rows(OBJECT, 2, 9), "--previous=" + tuesday)).isZero();
+    assertThat(loadWhole(rows(OBJECT, 2, 9), ledger)).isZero();
     assertThat(site.posts).hasSize(7);
-  }
-
-  @Test
-  void thePreviousExportNeedsNeitherTodaysColumnsNorItsOwnOptions() throws Exception {
-    Path monday = site.save("sku,lat,lon,title\na,1,2,NULL\nb,1,2,two\\nlines\n");
-    site.load(monday, "--column=id=sku", "--null=text", "--backslashes=escape");
-    assertThat(site.posts).hasSize(2);
-    assertThat(
-            load(
-                "sku,lat,lon,name,brand\nb,1,2,car,Kia\n",
-                "--previous=" + monday,
-                "--column=id=sku",
-                "--column=text=name",
-                "--column=attributes=brand"))
-        .isZero();
-    assertThat(site.posts).containsOnlyKeys("b");
   }
 
   @Test
@@ -288,7 +288,7 @@ class LoadPlanTest {
   }
 
   @Test
-  void aLoadClaimsItsTokensSourceOrTheNamedOneAndSaysIfItCannot() throws Exception {
+  void aLoadClaimsItsTokensSourceOrTheNamedOne() throws Exception {
     for (String options :
         List.of(
             "--token=a",
@@ -297,29 +297,26 @@ class LoadPlanTest {
             "--token=a --source=Zoë",
             "--token=b --source=Zoë")) {
       assertThat(load(table(0, 1), options.split(" "))).isZero();
-      assertThat(site.err.toString()).doesNotContain("fenced");
     }
     assertThat(site.sources).extracting(site.sources::indexOf).containsExactly(0, 0, 2, 3, 3);
-    site.canFence = false;
-    assertThat(load(table(0, 1))).isZero();
-    assertThat(site.err.toString()).contains("this load is not fenced");
   }
 
   @Test
-  void aCutShowsAlthoughRowsHaveMovedOrAFooterEndsTheFirstOfTwoTables() throws Exception {
-    String previous = loadFirst(table(0, 100));
-    assertThat(refusalOf(table(99, 100) + rows(ROW, 0, 84), previous)).contains("15 are the last");
-    String mixed =
-        IntStream.range(0, 85).mapToObj(n -> ROW.formatted(n * 37 % 100)).collect(joining());
-    assertThat(refusalOf(HEADER + mixed, previous)).contains("ended early");
-    // By chance the last two are still neighbours, which in a fixed order would show the end.
-    String lucky = mixed.replaceAll("n9[89],.*\n", "") + rows(ROW, 98, 100);
-    assertThat(refusalOf(HEADER + lucky, previous)).contains("far more than are new");
-    assertThat(load(HEADER + mixed + rows(ROW, 100, 110), previous)).isZero();
+  void aLoadThatCannotBeFencedSendsNothing() throws Exception {
+    try (var gateway = new StandInSource()) {
+      site.gateway = gateway;
+      gateway.canFence = false;
+      assertThat(load(table(0, 1))).isOne();
+    }
+    assertThat(site.err.toString()).contains("finalize");
+    assertThat(site.posts).isEmpty();
+  }
 
-    String first = table(0, 85) + "(85 rows)\n";
-    assertThat(refusalOf(first, loadFirst(first + table(85, 100) + "(15 rows)\n")))
-        .contains("15 are the last");
+  @Test
+  void theFooterOfTheFirstOfTwoTablesProvesNothing() throws Exception {
+    String first = table(0, 99) + "(99 rows)\n";
+    assertThat(refusalOf(first, loadFirst(first + table(99, 100) + "(1 row)\n")))
+        .contains("does not prove its end");
   }
 
   @Test
@@ -365,86 +362,59 @@ class LoadPlanTest {
   @Test
   void aLoadWithdrawsWhatARestoreHasBroughtBack() throws Exception {
     String ledger = "--ledger=" + Files.createDirectory(folder.resolve("ledger"));
-    assertThat(load(table(0, 2), ledger)).isZero();
+    assertThat(loadWhole(table(0, 2), ledger)).isZero();
     var backup = Map.copyOf(site.posts);
-    assertThat(load(table(1, 2), ledger)).isZero();
+    assertThat(loadWhole(table(1, 2), ledger)).isZero();
     site.restore(backup);
-    assertThat(load(table(1, 2), ledger)).isZero();
+    assertThat(loadWhole(table(1, 2), ledger)).isZero();
     assertThat(site.posts).as("the posts after a restore").containsOnlyKeys("n1");
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void weeksOfSalesThatReturnNeedNoOptionOnceFinalizedAndSpareWhatWasListedSince(boolean canFence)
-      throws Exception {
-    site.canFence = canFence;
+  void weeksOfSalesThatReturnNeedNoOptionOnceFinalizedAndSpareWhatWasListedSince(
+      boolean wasFinalized) throws Exception {
+    site.notesEqualPuts = wasFinalized;
     String ledger = loadInTurn(table(0, 100));
     var backup = Map.copyOf(site.posts);
     for (int sold = 10; sold <= 50; sold += 10) {
-      assertThat(load(table(sold, 100), ledger)).isZero();
+      assertThat(loadWhole(table(sold, 100), ledger)).isZero();
     }
     site.restore(backup);
-    assertThat(load(table(1, 2).replace("car", "van"), "--source=other")).isZero();
+    assertThat(loadWhole(table(1, 2).replace("car", "van"), "--source=other")).isZero();
     String tonight = table(0, 1) + rows(ROW, 50, 100);
     String[] options = {ledger};
-    if (!canFence) {
+    if (!wasFinalized) {
       assertThat(refusalOf(tonight, ledger)).contains("live again", "--max-withdrawals 48");
       assertThat(refusalOf(tonight, ledger, "--max-withdrawals=47")).contains("live again");
       options = new String[] {ledger, "--max-withdrawals=48"};
     }
     site.writesLeft = 60;
-    assertThat(load(tonight, options)).isOne();
+    assertThat(loadWhole(tonight, options)).isOne();
     site.writesLeft = Long.MAX_VALUE;
 
-    assertThat(load(tonight, options)).as("%s", site.err).isZero();
+    assertThat(loadWhole(tonight, options)).as("%s", site.err).isZero();
 
     assertThat(site.posts).hasSize(52).containsKeys("n0", "n1");
     site.reads = 0;
-    assertThat(load(tonight, ledger)).isZero();
-    assertThat(site.reads).as("sold ones are read only in doubt").isEqualTo(canFence ? 51 : 100);
+    assertThat(loadWhole(tonight, ledger)).isZero();
+    assertThat(site.reads).as("sold ones are read only in doubt").isEqualTo(51);
   }
 
   @Test
   void aLedgerThatHasDroppedItsOldestWithdrawalsSaysSoAfterARestore() throws Exception {
     String option = loadInTurn(table(0, 4));
     var backup = Map.copyOf(site.posts);
-    assertThat(load(table(1, 4), option)).isZero();
-    assertThat(load(table(2, 4), option)).isZero();
+    assertThat(loadWhole(table(1, 4), option)).isZero();
+    assertThat(loadWhole(table(2, 4), option)).isZero();
     try (var ledger = new LoadLedger(folder.resolve("ledger"))) {
-      ledger.commit(new LoadLedger.Shape(Ending.Mark.END_OF_ROW, LastRows.Habit.UNKNOWN));
+      ledger.commit(Ending.Mark.END_OF_ROW);
       ledger.replaceEarlierLoads(0, new Export(site), 1);
     }
     site.restore(backup);
-    assertThat(load(table(2, 4), option)).isZero();
+    assertThat(loadWhole(table(2, 4), option)).isZero();
     assertThat(site.posts).containsOnlyKeys("n0", "n2", "n3");
     assertThat(site.err.toString()).contains("the ledger has only its last");
-  }
-
-  @Test
-  void anExportThatGrowsAtItsEndShowsTheLossOfOneOldRow() throws Exception {
-    String ledger = loadInTurn(table(0, 100), table(0, 110), table(0, 110));
-    assertThat(refusalOf(table(3, 109), ledger)).contains("1 are the last");
-    assertThat(load(table(3, 108) + rows(ROW, 110, 112), ledger)).isZero();
-  }
-
-  @Test
-  void newRowsAtTheTopExcuseLastOnesOnlyIfTheExportShedsThem() throws Exception {
-    String ledger = loadInTurn(table(100, 1000), table(70, 1000));
-    assertThat(refusalOf(table(40, 998), ledger)).contains("2 are the last");
-    assertThat(load(table(40, 999), ledger)).isZero();
-    assertThat(load(table(30, 980), ledger, "--max-withdrawals=19")).isZero();
-    assertThat(load(table(20, 980), ledger)).isZero();
-    assertThat(load(table(10, 960), ledger)).isZero();
-  }
-
-  /** {@link #anOrdinaryNightNeedsNoOption} has the same two files, and there the rows were sold. */
-  @Test
-  @KnownBug(
-      value = "a plain table that has lost its last rows can be the very file of a night's sales",
-      failsWith = "the listings that are for sale")
-  void aTableThatHasLostItsLastFewRowsWithdrawsNone() throws Exception {
-    var _ = load(table(0, 95), loadFirst(table(0, 100)));
-    assertThat(site.posts).as("the listings that are for sale").hasSize(100);
   }
 
   @Test
@@ -452,14 +422,14 @@ class LoadPlanTest {
     String north = loadInTurn(table(0, 2));
     String south = "--ledger=" + Files.createDirectory(folder.resolve("south"));
     var backup = Map.copyOf(site.posts);
-    assertThat(load(table(1, 2), north)).isZero();
-    assertThat(load(table(0, 1), south)).isZero();
+    assertThat(loadWhole(table(1, 2), north)).isZero();
+    assertThat(loadWhole(table(0, 1), south)).isZero();
     site.writesLeft = 0;
-    assertThat(load(table(0, 1), south)).isOne();
+    assertThat(loadWhole(table(0, 1), south)).isOne();
     site.writesLeft = Long.MAX_VALUE;
     site.restore(backup);
-    assertThat(load(table(0, 1), south)).isZero();
-    assertThat(load(table(1, 2), north)).isZero();
+    assertThat(loadWhole(table(0, 1), south)).isZero();
+    assertThat(loadWhole(table(1, 2), north)).isZero();
     assertThat(site.posts).containsOnlyKeys("n0", "n1");
     assertThat(site.alerts).isEmpty();
   }
@@ -468,31 +438,32 @@ class LoadPlanTest {
   void aRestoreLetsNoLedgerWithdrawWhatAnotherWriterHasConfirmed() throws Exception {
     String north = loadInTurn(table(0, 2));
     var backup = Map.copyOf(site.posts);
-    assertThat(load(table(1, 2), north)).isZero();
+    assertThat(loadWhole(table(1, 2), north)).isZero();
     site.restore(backup);
-    assertThat(load(table(0, 1))).isZero();
-    assertThat(load(table(1, 2), north)).isZero();
+    assertThat(loadWhole(table(0, 1))).isZero();
+    assertThat(loadWhole(table(1, 2), north)).isZero();
     assertThat(site.posts).as("the confirmed listings").containsOnlyKeys("n0", "n1");
   }
 
   @Test
   void aFinalizeAfterARestoreDoesNotShowWhatWasPutBeforeIt() throws Exception {
-    site.canFence = false;
+    site.notesEqualPuts = false;
     String north = loadInTurn(table(0, 2));
     var backup = Map.copyOf(site.posts);
-    assertThat(load(table(1, 2), north)).isZero();
+    assertThat(loadWhole(table(1, 2), north)).isZero();
     site.restore(backup);
-    assertThat(load(table(0, 1))).isZero();
-    site.canFence = true;
+    assertThat(loadWhole(table(0, 1))).isZero();
+    site.notesEqualPuts = true;
     assertThat(refusalOf(table(1, 2), north)).contains("live again");
   }
 
   @Test
-  void aLiveFeedsFirstRowIsNoWholeColumn() throws Exception {
+  void aLiveFeedRejectsARowThatMayBeOnlyRespelled() throws Exception {
     String row = "{'id':'a','lat':1,'lon':2,'text':'desk','room':'%s'}\n";
     assertThat(load(row.formatted("2.10"))).isZero();
     feed(row.formatted("2.1"));
-    assertThat(site.posts.toString()).contains("\"2.1\"");
+    assertThat(site.err.toString()).contains("line 1: room is", "--texts 'room'", "1 rejected");
+    assertThat(site.posts.toString()).contains("\"2.10\"");
   }
 
   private void feed(String lines) throws Exception {
@@ -522,11 +493,16 @@ class LoadPlanTest {
     return IntStream.range(from, to).mapToObj(form::formatted).collect(joining());
   }
 
-  /** Gives the option that names it as the previous export. */
+  /** Gives the option that names a new ledger, which has it. */
   private String loadFirst(String export) throws Exception {
-    Path file = site.save(export);
-    assertThat(site.load(file)).as("%s", site.err).isZero();
-    return "--previous=" + file;
+    String ledger = "--ledger=" + Files.createTempDirectory(folder, "ledger");
+    assertThat(load(export, ledger)).as("%s", site.err).isZero();
+    return ledger;
+  }
+
+  private int loadWhole(String export, String... options) throws Exception {
+    return load(
+        export, Stream.concat(Stream.of(options), Stream.of("--whole")).toArray(String[]::new));
   }
 
   private int load(String export, String... options) throws Exception {

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Weeks of a site whose exports and loads fail in any way, and whose operator does as the manual
- * says: with a ledger for even seeds, and with {@code --previous} for odd ones.
+ * says.
  */
 class NightsTest {
   private static final int NIGHTS = 20;
@@ -27,7 +27,6 @@ class NightsTest {
   /** Each listing's price, oldest first. */
   private final Map<String, Integer> forSale = new LinkedHashMap<>();
 
-  private final List<String> previous = new ArrayList<>();
   private int listed;
 
   static LongStream seeds() {
@@ -43,7 +42,7 @@ class NightsTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void aLedgerAlsoMendsRestoresOfAnyNightsBackup(long seed, @TempDir Path folder) throws Exception {
-    passNights(2 * seed, folder, /* hasRestores= */ true);
+    passNights(seed, folder, /* hasRestores= */ true);
   }
 
   private void passNights(long seed, Path folder, boolean hasRestores) throws Exception {
@@ -65,8 +64,7 @@ class NightsTest {
       boolean hasBadRow = mayFail && random.nextInt(3) == 0;
       String whole = export(isTable, hasBadRow, random);
       Path export = site.save(isDamaged ? damaged(whole, random) : whole);
-      List<String> options =
-          new ArrayList<>(seed % 2 == 0 ? List.of("--ledger=" + ledger) : previous);
+      List<String> options = new ArrayList<>(List.of("--ledger=" + ledger));
       options.add("--column=attributes=price");
       Map<String, Integer> before = pricesOn(site);
       // Half of the outages begin about when the withdrawals do.
@@ -96,13 +94,7 @@ class NightsTest {
       } else if (!isDown || status == 0) {
         assertThat(status).as(said).isEqualTo(hasBadRow ? 1 : 0);
         assertThat(after).as(said).isEqualTo(forSale);
-        assertThat(ledger.toFile().list()).as(said).hasSize(seed % 2 == 0 ? 1 : 0);
-      }
-      if (status == 0 || said.contains("this file is the next --previous")) {
-        previous.clear();
-      }
-      if (!said.contains("nothing was sent")) {
-        previous.add("--previous=" + export);
+        assertThat(ledger.toFile().list()).as(said).hasSize(1);
       }
     }
   }

@@ -14,11 +14,11 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.client.NearwatchException;
 import org.nearwatch.client.Receipt;
 import org.nearwatch.gateway.Problem;
 import org.nearwatch.gateway.json.RecordJson;
@@ -40,7 +40,9 @@ final class StandInSite implements Destination {
   /** Without one, every claim succeeds. */
   @Nullable StandInSource gateway;
 
-  boolean canFence = true;
+  /** Whether equal puts leave a trace, which they did not before a cluster was finalized. */
+  boolean notesEqualPuts = true;
+
   @Nullable Instant lifeEnd;
   Instant time = Instant.now();
 
@@ -60,7 +62,7 @@ final class StandInSite implements Destination {
 
   private long position;
   private long restoredAt;
-  private boolean couldFence;
+  private boolean hasNotedEqualPuts;
 
   /** How often a post has been read. */
   int reads;
@@ -109,7 +111,7 @@ final class StandInSite implements Destination {
       } finally {
         job.explainResuming();
       }
-    } catch (IOException e) {
+    } catch (IOException | NearwatchException | IllegalArgumentException e) {
       err.append(e.getMessage());
       return 1;
     }
@@ -123,7 +125,7 @@ final class StandInSite implements Destination {
           byte[] post = recordOf(fields);
           ObjectNode live = posts.get(id);
           if (live != null && RecordJson.haveSameFields(post, recordOf(live))) {
-            if (canFence && putAt(live) <= restoredAt) {
+            if (notesEqualPuts && putAt(live) <= restoredAt) {
               renewals.put(live, ++position);
             }
             return new Receipt(id, positionOf(live), true, 0, false, lifeEnd);
@@ -171,12 +173,12 @@ final class StandInSite implements Destination {
     posts.putAll(backup);
     renewals.clear();
     restoredAt = ++position;
-    couldFence = canFence;
+    hasNotedEqualPuts = notesEqualPuts;
   }
 
   @Override
   public boolean hasNotedEqualPuts() {
-    return couldFence;
+    return hasNotedEqualPuts;
   }
 
   private long putAt(ObjectNode post) {
@@ -188,17 +190,16 @@ final class StandInSite implements Destination {
   }
 
   @Override
-  public OptionalLong era() {
-    return canFence ? OptionalLong.of(restoredAt) : OptionalLong.empty();
+  public long era() {
+    return restoredAt;
   }
 
   @Override
-  public boolean claim(String source) throws IOException, InterruptedException {
+  public void claim(String source) throws IOException, InterruptedException {
     if (gateway != null) {
       gateway.claim(source);
     }
     sources.add(source);
-    return canFence;
   }
 
   @Override

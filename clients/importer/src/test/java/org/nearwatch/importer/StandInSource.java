@@ -21,6 +21,9 @@ import org.nearwatch.client.Nearwatch;
 final class StandInSource implements AutoCloseable {
   final AtomicReference<IntSupplier> duringNextCall = new AtomicReference<>(() -> 0);
 
+  /** Otherwise it answers as a cluster whose upgrade is not finalized. */
+  volatile boolean canFence = true;
+
   private final HttpServer server;
   private final AtomicReference<Instant> lastLoad =
       new AtomicReference<>(Instant.now().minus(Duration.ofDays(1)));
@@ -50,7 +53,12 @@ final class StandInSource implements AutoCloseable {
             now - Json.MAPPER.readTree(exchange.getRequestBody()).path("age_ms").asLong();
       }
       String answer = "{\"position\":1,\"epoch\":1,\"age_ms\":" + (now - claimantBeganMillis) + "}";
-      exchange.sendResponseHeaders(200, 0);
+      if (!canFence) {
+        answer =
+            "{\"status\":409,\"title\":\"Conflict\",\"detail\":\"run"
+                + " finalize\",\"unfinalized\":true}";
+      }
+      exchange.sendResponseHeaders(canFence ? 200 : 409, 0);
       exchange.getResponseBody().write(answer.getBytes(UTF_8));
     }
   }

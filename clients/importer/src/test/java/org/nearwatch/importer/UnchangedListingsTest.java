@@ -7,11 +7,13 @@ import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.nearwatch.testkit.KnownBug;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which differences between two exports are edits. An apostrophe stands for a double quote. */
 class UnchangedListingsTest {
@@ -46,7 +48,6 @@ class UnchangedListingsTest {
           1 | 'attributes':{'engine':'2'}          | 'attributes':{'engine':'2.0'}
           1 | 'version':'1.1'                      | 'version':'1.10'
           1 | 'zip':'1067'                         | 'zip':'01067'
-          1 | 'km':'80'                            | 'km':'80.000'
           1 | 'images':['a','b']                   | 'images':['b','a']
           1 | 'url':'a','phone':'1'                | 'url':'a'
           1 | 'keywords':['red']                   | 'keywords':['red','oak']
@@ -71,73 +72,99 @@ class UnchangedListingsTest {
       delimiter = '|',
       textBlock =
           """
-          0 | area    | 72.5 80 61.25     | 72.50 80.00 61.25
-          0 | area    | 72.50 80.00 61.25 | 72.5 80.0 61.25
-          0 | Fläche  | 72,50 80,00       | 72,5 80
-          0 | weight  | 1.250 0.500 2.000 | 1.25 0.5 2.0
-          0 | weight  | 1.25 0.5 2        | 1.250 0.500 2.000
-          0 | price   | 79.9 80           | 79.9000 80.0000
-          1 | area    | 72.50 80.00       | 72.5 80.5
-          1 | python  | 3.1 3.9 3.11      | 3.10 3.9 3.11
-          1 | python  | 3.10 3.10 3.9     | 3.1 3.10 3.9
-          3 | room    | 2.10 3.10 4.20    | 2.1 3.1 4.2
-          1 | room    | 2.1 2.11 2.12     | 2.10 2.11 2.12
-          6 | room    | 2.10 2.10 2.10 2.10 2.10 2.10 | 2.1 2.1 2.1 2.1 2.1 2.1
-          0 | yta     | 1.10 2.20 3.30 4.40 5.50 6.60 | 1.1 2.2 3.3 4.4 5.5 6.6
-          1 | distance | 120,000          | 120
-          2 | Version | 1.10 2.20         | 1.1 2.2
-          1 | km      | 80 120.000        | 80.000 120.000
-          1 | price   | 80.000 90         | 80 90
+          0 | area     | 72.5 80 61.25     | 72.50 80.00 61.25  |
+          0 | area     | 72.50 80.00 61.25 | 72.5 80.0 61.25    |
+          0 | Fläche   | 72,50 80,00       | 72,5 80            |
+          0 | weight   | 1.250 0.500 2.000 | 1.25 0.5 2.0       | --decimal=point
+          0 | weight   | 1.25 0.5 2        | 1.250 0.500 2.000  | --decimal=point
+          0 | price    | 79.9 80           | 79.9000 80.0000    |
+          1 | area     | 72.50 80.00       | 72.5 80.5          |
+          1 | python   | 3.1 3.9 3.11      | 3.10 3.9 3.11      | --texts=Python
+          1 | python   | 3.10              | 3.1                | --texts=python
+          1 | area     | 1.10              | 1.1                | --texts=area
+          0 | yta      | 1.10 2.20         | 1.1 2.2            | --numbers=yta
+          0 | model    | 1.10              | 1.1                | --numbers=model
+          0 | room     | 2.10              | 2.1                | --ignore-changes=room
+          1 | distance | 120,000           | 120                | --decimal=point
+          2 | Version  | 1.10 2.20         | 1.1 2.2            |
+          1 | price    | 80.000 90         | 80 90              | --decimal=comma
           """)
-  void aProgramRespellsAWholeColumnAndAnEditOneCell(
-      int edits, String name, String monday, String tuesday) throws Exception {
-    assertThat(alerts(column(name, monday), column(name, tuesday))).hasSize(edits);
+  void anOptionOrItsNameSaysWhetherAColumnHasNumbers(
+      int edits, String name, String monday, String tuesday, @Nullable String option)
+      throws Exception {
+    String[] options = Stream.ofNullable(option).toArray(String[]::new);
+    assertThat(alerts(column(name, monday), column(name, tuesday), options)).hasSize(edits);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"km, 80.000, --numbers", "price, 80.000, --decimal"})
+  void aMarkThatMayStandBetweenThousandsIsNotGuessed(String name, String cell, String option)
+      throws Exception {
+    assertThat(site.load(site.save(column(name, "80")))).isZero();
+    assertThat(site.load(site.save(column(name, cell)))).isOne();
+    assertThat(site.err.toString()).contains(option);
+    assertThat(site.alerts).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200, 200", "1048576, 120000"})
+  void aRespellingThatNothingDecidesRefusesTheLoadHoweverManyRowsAreNew(int numbers, int added)
+      throws Exception {
+    String heading = "id,lat,lon,text,rating\n";
+    assertThat(site.load(site.save(heading + rated(0, 60, numbers, false)))).isZero();
+    Path tuesday =
+        site.save(heading + rated(60, 60 + added, numbers, true) + rated(0, 60, numbers, true));
+
+    assertThat(site.load(tuesday)).isOne();
+    assertThat(site.err.toString())
+        .contains("--numbers 'rating'", "--texts 'rating'", "nothing was sent");
+    assertThat(site.alerts).isEmpty();
+
+    assertThat(site.load(tuesday, "--numbers=rating")).isZero();
+    assertThat(site.alerts.size()).isEqualTo(added);
+    assertThat(site.load(tuesday, "--numbers=rating")).isZero();
+    assertThat(site.alerts).isEmpty();
   }
 
   @Test
-  void anEditIsOneThoughTheFileHasNoOtherRow() throws Exception {
-    assertThat(alerts(column("python", "3.10"), column("python", "3.1")))
-        .as("the alerts for an edit")
+  void aRespellingBesideAnEditNeedsNoOption() throws Exception {
+    assertThat(alerts(column("room", "2.10"), column("room", "2.1").replace("Flat", "Loft")))
         .hasSize(1);
   }
 
-  /** The new rows have the old ones' numbers, or far more of their own. */
   @ParameterizedTest
-  @CsvSource({"200, 200", "100000, 5000"})
-  void newRowsDoNotHideThatOldOnesAreRespelled(int numbers, int added) throws Exception {
-    String heading = "id,lat,lon,text,rating\n";
-    String monday = heading + rated(0, 200, numbers, false);
-    String tuesday =
-        heading + rated(200, 200 + added, numbers, true) + rated(0, 200, numbers, true);
-    assertThat(alerts(monday, tuesday)).hasSize(added);
+  @ValueSource(
+      strings = {"expires_at", "Title", "text", "price", "lat", "data", "veiws", "seller.views"})
+  void aNameWhoseChangesCannotBeIgnoredIsRefused(String name) throws Exception {
+    Path export =
+        site.save(
+            "{'id':'a','lat':1,'lon':2,'title':'Desk','price':1,'views':1,'seller':{'views':1},'expires_at':'2099-01-01T00:00Z'}");
+    assertThat(site.load(export, "--column=attributes=price", "--ignore-changes=views," + name))
+        .isOne();
+    assertThat(site.err.toString())
+        .contains("--ignore-changes takes only")
+        .containsIgnoringCase(name);
+    assertThat(site.posts).isEmpty();
   }
 
   @Test
-  @KnownBug(
-      value = "a large file is only sampled, and the sample can lack its few old rows",
-      failsWith = "[alerts]")
-  void norDoTheyInALargeFile() throws Exception {
-    String heading = "id,lat,lon,text,rating\n";
-    int added = 120_000;
-    String tuesday = heading + rated(60, 60 + added, 1 << 20, true) + rated(0, 60, 1 << 20, true);
-
-    assertThat(alerts(heading + rated(0, 60, 1 << 20, false), tuesday).size())
-        .as("alerts")
-        .isEqualTo(added);
+  void anEmptyColumnAndAMemberOfDataCanBeIgnored() throws Exception {
+    String row = "{'id':'a','lat':1,'lon':2,'text':'Desk','data':{'views':%d}}";
+    assertThat(alerts(row.formatted(1), row.formatted(2), "--ignore-changes=views")).isEmpty();
+    assertThat(alerts(column("views", "1"), column("views", ""), "--ignore-changes=views"))
+        .isEmpty();
   }
 
+  /** Only then does a gateway take it for a renewal. */
   @Test
-  @KnownBug(
-      value = "rows that were stored in the new way count against a column's having been respelled",
-      failsWith = "[alerts]")
-  void norDoTheyOnceTheyAreLive() throws Exception {
-    String heading = "id,lat,lon,text,rating\n";
-    String tuesday = heading + rated(200, 400, 200, true) + rated(0, 200, 200, true);
-    assertThat(alerts(heading + rated(0, 200, 200, false), tuesday)).hasSize(200);
-
-    assertThat(site.load(site.save(tuesday))).isZero();
-
-    assertThat(site.alerts.size()).as("alerts").isEqualTo(200);
+  void aNewExpiryIsSentWithTheRestAsItWasSpelled() throws Exception {
+    String table = "id,lat,lon,text,area,views,expires_at\na,1,2,Flat,%s,%d,%d-01-01T00:00:00Z\n";
+    var _ =
+        alerts(
+            table.formatted("72.50", 1, 2098),
+            table.formatted("72.5", 2, 2099),
+            "--ignore-changes=views");
+    assertThat(site.posts.toString()).contains("2099-01-01", "\"72.50\"", "\"views\":\"1\"");
   }
 
   private static String rated(int from, int to, int numbers, boolean dropsZeroes) {

@@ -1,10 +1,7 @@
-package org.nearwatch.cli.user;
+package org.nearwatch.importer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -12,24 +9,26 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import picocli.CommandLine;
 
 /** What a load by id withdraws, as its dry run shows. An apostrophe stands for a double quote. */
 class ReplacingImportTest {
   private static final String HEADER = "id,lat,lon,text,expires_at\n";
   private static final String PREVIOUS = HEADER + "a,1,2,bike,\nb,1,2,sofa,\nc,1,2,desk,\n";
 
-  private final StringWriter out = new StringWriter();
-  private final StringWriter err = new StringWriter();
+  private final Path folder;
+  private final StandInSite site;
 
-  @TempDir Path folder;
+  ReplacingImportTest(@TempDir Path folder) {
+    this.folder = folder;
+    site = new StandInSite(folder);
+  }
 
   @Test
-  void onlyTheIdsThatAreGoneAreWithdrawnAndEachOnce() throws IOException {
+  void onlyTheIdsThatAreGoneAreWithdrawnAndEachOnce() throws Exception {
     assertThat(load(PREVIOUS + "c,1,2,desk,\nd,1,2,lamp,soon\n", HEADER + "b,1,2,couch,\n"))
         .isZero();
     assertThat(withdrawn()).containsExactly("a", "c", "d");
-    assertThat(err.toString()).contains("1 good, 3 to withdraw, 0 rejected");
+    assertThat(site.err.toString()).contains("1 good, 3 to withdraw, 0 rejected");
   }
 
   @ParameterizedTest
@@ -40,7 +39,7 @@ class ReplacingImportTest {
         "{'lat':'north','id':'a'}\n{'id':'b','lat':1,'lon':2,'text':'sofa'}",
         "{'type':'Feature','id':'a','geometry':null}\n{'id':'b','lat':1,'lon':2,'text':'sofa'}",
       })
-  void aRejectedRowKeepsItsPost(String tonight) throws IOException {
+  void aRejectedRowKeepsItsPost(String tonight) throws Exception {
     assertThat(load(PREVIOUS, tonight)).isOne();
     assertThat(withdrawn()).containsExactly("c");
   }
@@ -53,56 +52,45 @@ class ReplacingImportTest {
         HEADER + "a,1,2,bike,\nb,1",
         "{'id':'b','lat':1,'lon':2,'text':'sofa'}\n{'id':'a','la",
       })
-  void anExportThatMayLackLivePostsWithdrawsNone(String tonight) throws IOException {
+  void anExportThatMayLackLivePostsWithdrawsNone(String tonight) throws Exception {
     assertThat(load(PREVIOUS, tonight)).isOne();
     assertThat(withdrawn()).isEmpty();
-    assertThat(err.toString()).contains("the file is refused, and nothing was sent");
+    assertThat(site.err.toString()).contains("the file is refused, and nothing was sent");
   }
 
   @Test
-  void ofTwoDifferentRowsWithOneIdOnlyTheFirstIsPut() throws IOException {
+  void ofTwoDifferentRowsWithOneIdOnlyTheFirstIsPut() throws Exception {
     assertThat(load(PREVIOUS, PREVIOUS + "a,1,2,bike,\na,1,2,car,\n")).isOne();
-    assertThat(err.toString())
+    assertThat(site.err.toString())
         .contains("line 6: an earlier row has the id \"a\"", "4 good, 1 rejected");
-    assertThat(out.toString()).doesNotContain("car");
+    assertThat(site.out.toString()).doesNotContain("car");
   }
 
   @Test
-  void rowsThatJavaHashesAlikeStillDiffer() throws IOException {
+  void rowsThatJavaHashesAlikeStillDiffer() throws Exception {
     assertThat(load(PREVIOUS, PREVIOUS + "d,1,2,flat 1a,\nd,1,2,flat 2B,\n")).isOne();
-    assertThat(out.toString()).contains("flat 1a").doesNotContain("flat 2B");
+    assertThat(site.out.toString()).contains("flat 1a").doesNotContain("flat 2B");
   }
 
   @Test
-  void aRowThatHasExpiredIsWithdrawnAndNotPut() throws IOException {
+  void aRowThatHasExpiredIsWithdrawnAndNotPut() throws Exception {
     String tonight =
         HEADER + "a,1,2,bike,2020-01-01T00:00+02\nb,1,2,sofa,2999-01-01T00:00Z\nc,1,2,desk,\n";
     assertThat(load(PREVIOUS, tonight)).isZero();
     assertThat(withdrawn()).containsExactly("a");
-    assertThat(out.toString()).contains("sofa").doesNotContain("bike");
-    assertThat(err.toString()).contains("rows that expired before", "2 good, 1 to withdraw");
+    assertThat(site.out.toString()).contains("sofa").doesNotContain("bike");
+    assertThat(site.err.toString()).contains("rows that expired before", "2 good, 1 to withdraw");
   }
 
-  @Test
-  void aPreviousExportWithoutIdsIsAnError() throws IOException {
-    assertThat(load(PREVIOUS.replace("id,", "sku,"), HEADER + "a,1,2,bike,\n")).isOne();
-    assertThat(err.toString())
-        .contains("does not show what was loaded", "a column must be called id");
-  }
-
-  private int load(String previous, String tonight) throws IOException {
-    return new CommandLine(new WriteCommand.PostCommand())
-        .setOut(new PrintWriter(out))
-        .setErr(new PrintWriter(err))
-        .execute(
-            Files.writeString(folder.resolve("tonight"), tonight.replace('\'', '"')).toString(),
-            "--previous=" + Files.writeString(folder.resolve("previous"), previous),
-            "--replace",
-            "--dry-run");
+  private int load(String previous, String tonight) throws Exception {
+    String ledger = "--ledger=" + Files.createDirectory(folder.resolve("ledger"));
+    var _ = site.load(site.save(previous), ledger);
+    return site.load(site.save(tonight), ledger, "--whole", "--dry-run");
   }
 
   private List<String> withdrawn() {
-    return out.toString()
+    return site.out
+        .toString()
         .lines()
         .filter(line -> line.contains("withdraw"))
         .map(line -> line.replaceAll(".*\"id\":\"(.*)\"}", "$1"))
