@@ -196,6 +196,7 @@ The rest is by subject: [the whole system](#the-whole-system),
 - [words-as-sellers-type](words-as-sellers-type.md): Other spellings, without breaking stored subscriptions.
 - [words-definition](words-definition.md): One page defines what a keyword finds, and which keywords are refused.
 - [words-models-and-apostrophes](words-models-and-apostrophes.md): a letter after a number, and apostrophes that are left out.
+- [expiry-is-no-news](expiry-is-no-news.md): A post whose expiry alone changes names its origin, and alerts nobody.
 - [words-joints](words-joints.md): A post stores its joints once, and the lookup walks them.
 - [long-posts](long-posts.md): Three slow paths that real listings took.
 

@@ -142,32 +142,46 @@ final class Editor {
     return turn - now;
   }
 
-  /**
-   * Whether an equal put must leave a trace. The first after a leap must, since that tells a post
-   * that is wanted from one whose withdrawal was lost. A lifetime is shortened only if no put that
-   * has overtaken this one can have given it.
-   */
-  private boolean renews(Stored kept, long expiry, long waitedMillis) {
-    long before = PostFacts.expiresAtMillis(kept.record(), 0);
-    return plan.get().level() >= Edit.LEVEL
-        && (expiry > before
-            || before - expiry > waitedMillis + Clocks.TOLERANCE_MILLIS
-            || Math.max(kept.position(), kept.renewedAt()) < plan.get().losses().leaptTo());
-  }
-
   private Edit edit(
       Write.Draft draft, List<Stored> live, long readAt, boolean leads, long beganMillis) {
     byte[] post = draft.post();
-    if (post != null
-        && live.size() == 1
-        && RecordJson.haveSameFields(post, live.getFirst().record())) {
-      Stored kept = live.getFirst();
-      long expiry = PostFacts.expiresAtMillis(post, 0);
-      boolean renews = renews(kept, expiry, loop.nowMillis() - beganMillis);
-      byte[] renewal = renews ? Renewal.of(kept.position(), draft.id(), expiry) : null;
-      return new Edit(readAt, draft.name(), leads, kept.position(), List.of(), null, renewal);
+    if (post == null || live.size() != 1) {
+      return replace(draft, live, readAt, leads);
     }
-    return replace(draft, live, readAt, leads);
+    Stored old = live.getFirst();
+    long before = PostFacts.expiresAtMillis(old.record(), 0);
+    long sent = PostFacts.expiresAtMillis(post, 0);
+    boolean isEqual = RecordJson.haveSameFields(post, old.record());
+    // A lifetime is shortened only if no put that has overtaken this one can have given it.
+    boolean shortens = before - sent > loop.nowMillis() - beganMillis + Clocks.TOLERANCE_MILLIS;
+    if (plan.get().level() >= PostFacts.ORIGIN_LEVEL
+        && (isEqual ? shortens : differInExpiryAlone(post, old.record()))) {
+      // Matchers never hear of a renewal, so a record of theirs must not outlast its post.
+      byte[] next = PostFacts.succeeding(post, old.position(), old.record());
+      return new Edit(readAt, draft.name(), leads, 0, List.of(remove(old, false)), next);
+    } else if (!isEqual) {
+      return replace(draft, live, readAt, leads);
+    }
+    long expiry = shortens ? sent : Math.max(sent, before);
+    byte[] renewal = renews(old, expiry) ? Renewal.of(old.position(), draft.id(), expiry) : null;
+    return new Edit(readAt, draft.name(), leads, old.position(), List.of(), null, renewal);
+  }
+
+  private static boolean differInExpiryAlone(byte[] post, byte[] other) {
+    PostFacts facts = PostFacts.of(post, 0);
+    PostFacts others = PostFacts.of(other, 0);
+    return !facts.expiresAt().equals(others.expiresAt())
+        && RecordJson.haveSameFields(PostFacts.expiring(post, 0), PostFacts.expiring(other, 0));
+  }
+
+  /**
+   * Whether an equal put must leave a trace. The first after a leap must, since that tells a post
+   * that is wanted from one whose withdrawal was lost.
+   */
+  private boolean renews(Stored kept, long expiry) {
+    return plan.get().level() >= Edit.LEVEL
+        && (expiry != PostFacts.expiresAtMillis(kept.record(), 0)
+            || Math.max(kept.position(), kept.renewedAt()) < plan.get().losses().leaptTo());
   }
 
   /** Ends the live posts, even an equal one. */

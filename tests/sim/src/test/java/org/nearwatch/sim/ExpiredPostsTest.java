@@ -272,9 +272,6 @@ class ExpiredPostsTest {
   }
 
   @Test
-  @KnownBug(
-      value = "a matcher takes a post to live at least as long as its record says",
-      failsWith = "[matches that the changes were sent]")
   void norDoesOneWhoseRenewalShortenedIt() {
     assertRenewedSpareIsHeld(600_000, 20_000);
   }

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.changes.gateway.ChangeSink;
 import org.nearwatch.changes.gateway.ChangeStream;
 import org.nearwatch.changes.protocol.Cause;
@@ -43,6 +44,7 @@ final class Notifier {
 
   private long toldAfter = GatewayNode.NEWEST;
   private Connection connection;
+  private @Nullable Cause lastCause;
   private boolean fickle = true;
   private long stored = GatewayNode.NEWEST;
 
@@ -74,6 +76,19 @@ final class Notifier {
   /** Its last progress. */
   long progress() {
     return stored;
+  }
+
+  /** Reads again from the start, as one that has been away since. */
+  void startOver() {
+    connection.close();
+    told.clear();
+    stored = 0;
+    toldAfter = 0;
+  }
+
+  /** That of the match that it was sent last. */
+  @Nullable Cause lastCause() {
+    return lastCause;
   }
 
   /** How many different matches it has been sent. */
@@ -176,6 +191,7 @@ final class Notifier {
         boolean first = sent.add(new Match(key.position(), post.position()));
         trace.count(first ? "changes: match" : "changes: match again");
         checkCause(subscription, post, change.causes().get(i), first);
+        lastCause = change.causes().get(i);
         told.add(new Match(key.position(), post.position()));
       }
 
@@ -187,14 +203,17 @@ final class Notifier {
         Subscription subscription, SharedPost post, Cause cause, boolean first) {
       long at = post.position();
       trace.count("changes: " + cause);
-      boolean isYounger = at > subscription.key.position();
+      PostFacts.Origin origin = PostFacts.origin(post.record());
+      long newsAt = origin == null ? at : origin.position();
+      boolean replaced = origin == null ? PostFacts.replaces(post.record(), 0) : origin.replaced();
+      boolean isYounger = newsAt > subscription.key.position();
       RESULTS_ARE_EXACT.require(
           cause == Cause.MOVED_UP
               ? !(first
                   && isYounger
-                  && at > after
+                  && newsAt > (origin == null ? after : Math.max(after, stored))
                   && LongStream.rangeClosed(at, position).allMatch(p -> has(subscription, p, at)))
-              : isYounger && (cause == Cause.EDITED) == PostFacts.replaces(post.record(), 0),
+              : isYounger && (cause == Cause.EDITED) == replaced,
           () -> "%s got %d at %d as %s".formatted(subscription, at, position, cause));
     }
 

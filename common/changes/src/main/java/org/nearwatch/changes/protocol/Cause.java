@@ -6,6 +6,6 @@ public enum Cause {
   NEW,
   /** It was posted in place of one with its id. */
   EDITED,
-  /** A nearer one left, or it was there before the subscription. */
+  /** A nearer one left, it was there before the subscription, or only its expiry is new. */
   MOVED_UP
 }

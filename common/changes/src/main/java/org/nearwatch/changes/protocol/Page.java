@@ -96,15 +96,22 @@ public record Page(
         order[i] = position() - (match >>> FLAG_BITS);
         if ((match & ADDED) != 0) {
           added.add(readPost(in, order[i], posts));
-          causes.add((match & MOVED_UP) != 0 ? Cause.MOVED_UP : causeOfPosting(added.getLast()));
+          causes.add(
+              (match & MOVED_UP) != 0 ? Cause.MOVED_UP : causeOfPosting(added.getLast(), key));
         }
       }
       visitor.accept(new Change(key, owner, order, added, causes));
     }
   }
 
-  private static Cause causeOfPosting(SharedPost post) {
-    return PostFacts.replaces(post.record(), 0) ? Cause.EDITED : Cause.NEW;
+  /** A new expiry is no news, unless the reader may have missed the post that had the old one. */
+  private Cause causeOfPosting(SharedPost post, SubscriptionKey key) {
+    PostFacts.Origin origin = PostFacts.origin(post.record());
+    if (origin != null && origin.position() <= Math.max(key.position(), question.owedAfter())) {
+      return Cause.MOVED_UP;
+    }
+    boolean replaced = origin == null ? PostFacts.replaces(post.record(), 0) : origin.replaced();
+    return replaced ? Cause.EDITED : Cause.NEW;
   }
 
   private static SharedPost readPost(WireReader in, long position, List<SharedPost> posts) {

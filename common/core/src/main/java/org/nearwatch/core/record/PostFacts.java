@@ -3,6 +3,7 @@ package org.nearwatch.core.record;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
@@ -11,15 +12,23 @@ import org.nearwatch.core.wire.WireWriter;
  * What roles other than the gateway need to know of a post, beyond its place and words.
  *
  * <pre>
- *   flags:1  [expiresAtMillis:8  expiresAt]  each attribute: name  a {@link Value}
+ *   flags:1  [expiresAtMillis:8  expiresAt]  [origin:8]  each attribute: name  a {@link Value}
  * </pre>
  *
  * @param replaces whether it took the place of a live post with its id
  * @param expiresAtMillis {@link #NEVER}, or the time of day from which it may be removed
  * @param expiresAt that time as it was given; empty if it came from the cluster's setting
+ * @param origin null unless it differs from the post that it replaces only in its expiry
  */
 public record PostFacts(
-    boolean replaces, long expiresAtMillis, String expiresAt, List<Attribute> attributes) {
+    boolean replaces,
+    long expiresAtMillis,
+    String expiresAt,
+    List<Attribute> attributes,
+    @Nullable Origin origin) {
+  /** The format level from which a post may have an {@link Origin}. */
+  public static final int ORIGIN_LEVEL = 3;
+
   public static final long NEVER = Long.MAX_VALUE;
 
   /** A post that is still live so long after its expiry breaks the promise. */
@@ -30,18 +39,34 @@ public record PostFacts(
   private static final int REPLACES = 1;
   private static final int EXPIRES = 2;
   private static final int OVERDUE = 4;
+  private static final int HAS_ORIGIN = 8;
+  private static final int ORIGIN_REPLACED = 16;
+  private static final int FLAGS = REPLACES | EXPIRES | OVERDUE | HAS_ORIGIN | ORIGIN_REPLACED;
 
   /** The name is escaped as for JSON, and has no quotes. */
   public record Attribute(String name, Value value) {}
+
+  /** The first of a row of posts that differ only in their expiry. Only that one is news. */
+  public record Origin(long position, boolean replaced) {}
+
+  /** Of a post that is news itself. */
+  public PostFacts(
+      boolean replaces, long expiresAtMillis, String expiresAt, List<Attribute> attributes) {
+    this(replaces, expiresAtMillis, expiresAt, attributes, null);
+  }
 
   boolean isEmpty() {
     return !replaces && expiresAtMillis == NEVER && attributes.isEmpty();
   }
 
   void write(WireWriter out) {
-    out.u8((replaces ? REPLACES : 0) | (expiresAtMillis == NEVER ? 0 : EXPIRES));
+    int ofOrigin = origin == null ? 0 : HAS_ORIGIN | (origin.replaced ? ORIGIN_REPLACED : 0);
+    out.u8((replaces ? REPLACES : 0) | (expiresAtMillis == NEVER ? 0 : EXPIRES) | ofOrigin);
     if (expiresAtMillis != NEVER) {
       out.i64(expiresAtMillis).string(expiresAt);
+    }
+    if (origin != null) {
+      out.i64(origin.position);
     }
     attributes.forEach(attribute -> attribute.value.write(out.string(attribute.name)));
   }
@@ -55,7 +80,9 @@ public record PostFacts(
     int flags = in.u8();
     long millis = (flags & EXPIRES) == 0 ? NEVER : in.i64();
     String given = (flags & EXPIRES) == 0 ? "" : in.string();
-    return new PostFacts((flags & REPLACES) != 0, millis, given, readAttributes(in));
+    Origin origin =
+        (flags & HAS_ORIGIN) == 0 ? null : new Origin(in.i64(), (flags & ORIGIN_REPLACED) != 0);
+    return new PostFacts((flags & REPLACES) != 0, millis, given, readAttributes(in), origin);
   }
 
   /** Reads all that is left as attributes. */
@@ -77,9 +104,23 @@ public record PostFacts(
 
   /** The same post, as one that takes another's place. */
   public static byte[] replacing(byte[] post) {
+    return replacing(post, null);
+  }
+
+  /** The same post, as one that takes the place of another that differs only in its expiry. */
+  public static byte[] succeeding(byte[] post, long position, byte[] other) {
+    Origin origin = origin(other);
+    return replacing(post, origin == null ? new Origin(position, replaces(other, 0)) : origin);
+  }
+
+  public static @Nullable Origin origin(byte[] post) {
+    return has(post, 0, HAS_ORIGIN) ? of(post, 0).origin : null;
+  }
+
+  private static byte[] replacing(byte[] post, @Nullable Origin origin) {
     PostFacts old = of(post, 0);
     byte[] next =
-        with(post, new PostFacts(true, old.expiresAtMillis, old.expiresAt, old.attributes));
+        with(post, new PostFacts(true, old.expiresAtMillis, old.expiresAt, old.attributes, origin));
     setOverdue(next, 0, isOverdue(post, 0));
     return next;
   }
@@ -101,7 +142,7 @@ public record PostFacts(
   /** The same post, with an expiry that comes from the cluster's setting. */
   public static byte[] expiring(byte[] post, long atMillis) {
     PostFacts old = of(post, 0);
-    return with(post, new PostFacts(old.replaces, atMillis, "", old.attributes));
+    return with(post, new PostFacts(old.replaces, atMillis, "", old.attributes, old.origin));
   }
 
   private static byte[] with(byte[] post, PostFacts facts) {
@@ -137,7 +178,7 @@ public record PostFacts(
 
   static boolean areSound(byte[] data, int at) {
     checkAttributes(atAttributes(data, at));
-    return (data[Records.factsFrom(data, at)] & ~(REPLACES | EXPIRES | OVERDUE)) == 0;
+    return (data[Records.factsFrom(data, at)] & ~FLAGS) == 0;
   }
 
   private static boolean has(byte[] data, int at, int flag) {
@@ -146,10 +187,12 @@ public record PostFacts(
 
   private static WireReader atAttributes(byte[] data, int at) {
     WireReader in = reader(data, at);
-    if ((in.u8() & EXPIRES) != 0) {
+    int flags = in.u8();
+    if ((flags & EXPIRES) != 0) {
       in.skip(Long.BYTES);
       in.skip(in.varint());
     }
+    in.skip((flags & HAS_ORIGIN) == 0 ? 0 : Long.BYTES);
     return in;
   }
 
