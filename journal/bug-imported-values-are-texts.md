@@ -18,3 +18,7 @@ The headings `Expires At` and `Within M` went unused. Each load exited with 0.
 **Cost.** Such files need an option that they did not need before.
 
 **The fix had a bug**, which its tester found. Any two capitals could stand before a sign, for the sake of `US$`, so `250 K€` was 250. The prefixes are now listed, and `99¢` is no longer 99.
+
+**Numbers with a unit,** such as `65,5 m²`, then had no type that read them. To drop any words would misread `450k` and `12,50 €/m²`, and a unit that the whole column shares may be `k`. So the user names it, as in `size:number(m²)`. The rejection does not fill in the cell's own words, since they would get pasted. (`ListingColumnsTest.onlyAUnitThatIsNamedIsLeftOut`.)
+
+**The advice to load a list of tags as keywords was wrong.** `all` tests the text too, so a search for `balcony` found "sadly no balcony". The manual and the rejection now advise one boolean attribute for each tag.

@@ -1,5 +1,7 @@
 package org.nearwatch.importer;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.DecimalNode;
@@ -9,11 +11,14 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.importer.JsonSyntax.Members;
 
@@ -35,7 +40,18 @@ final class AttributeColumns {
   }
 
   /** It has the name that the user typed, since filters will spell it that way. */
-  private record Attribute(String name, @Nullable Type type) {}
+  private record Attribute(String name, @Nullable Type type, List<String> units) {
+    /** Leaves out one of its units at each end. */
+    String withoutUnits(String cell) {
+      String text = Typed.plain(cell);
+      int from = units.stream().filter(text::startsWith).mapToInt(String::length).max().orElse(0);
+      String rest = text.substring(from);
+      int cut = units.stream().filter(rest::endsWith).mapToInt(String::length).max().orElse(0);
+      return from + cut == 0 ? cell : Typed.trim(rest.substring(0, rest.length() - cut));
+    }
+  }
+
+  private static final Pattern WITH_UNITS = Pattern.compile("(.*):number\\((.*)\\)");
 
   /** Objects may each have members of their own, and the terminal must not fill with notes. */
   private static final int MOST_NOTES = 64;
@@ -67,13 +83,26 @@ final class AttributeColumns {
     return PRICE.matcher(name).matches();
   }
 
-  /** Takes {@code NAME} or {@code NAME:TYPE}, and returns the name. */
+  /**
+   * Takes {@code NAME}, {@code NAME:TYPE} or {@code NAME:number(UNIT|UNIT)}, and returns the name.
+   */
   String choose(String typed) {
-    var chosen = new Attribute(typed, null);
+    var chosen = new Attribute(typed, null, List.of());
     for (Type type : Type.values()) {
       if (typed.endsWith(type.suffix)) {
-        chosen = new Attribute(typed.substring(0, typed.length() - type.suffix.length()), type);
+        chosen =
+            new Attribute(
+                typed.substring(0, typed.length() - type.suffix.length()), type, List.of());
       }
+    }
+    Matcher measure = WITH_UNITS.matcher(typed);
+    if (measure.matches()) {
+      List<String> units = Stream.of(measure.group(2).split("\\|", -1)).map(Typed::plain).toList();
+      if (units.stream().anyMatch(unit -> !unit.matches("\\D.*"))) {
+        throw new IllegalArgumentException(
+            "a unit cannot be empty or begin with a digit, got " + typed);
+      }
+      chosen = new Attribute(measure.group(1), Type.NUMBER, units);
     }
     byColumn.put(ColumnMapping.plain(chosen.name()), chosen);
     return chosen.name();
@@ -96,7 +125,7 @@ final class AttributeColumns {
           set(attributes, name, BooleanNode.valueOf(Typed.truth(name, cell.single(column))));
         }
       }
-      case NUMBER -> addNumber(attributes, name, cell);
+      case NUMBER -> addNumber(attributes, requireNonNull(chosen), cell);
       case null -> {
         if (text.startsWith("{\"") || text.equals("{}")) {
           addMembers(attributes, membersOfChosen(name, cell));
@@ -156,7 +185,8 @@ final class AttributeColumns {
     }
   }
 
-  private void addNumber(ObjectNode attributes, String name, Cell cell) {
+  private void addNumber(ObjectNode attributes, Attribute chosen, Cell cell) {
+    String name = chosen.name();
     if (cell.text().startsWith("{\"")) {
       throw notOneValue(name, cell);
     }
@@ -166,12 +196,15 @@ final class AttributeColumns {
     } else if (cell.type() == Cell.Type.SCALAR) {
       set(attributes, name, cell.json());
     } else {
-      BigDecimal amount = notation.numberIn(name, text);
+      String bare = chosen.withoutUnits(text);
+      BigDecimal amount = notation.numberIn(name, bare);
       if (amount == null) {
         throw new IllegalArgumentException(
-            "%s must be one amount, such as 79.90 or 79,90 EUR, got \"%s\"".formatted(name, text));
+            ("%s must be one amount, such as 79.90 or 79,90 EUR, got \"%s\"; if it has a unit that"
+                    + " does not change its size, name that as in %1$s:number(UNIT)")
+                .formatted(name, text));
       }
-      noteCurrency(name, text);
+      noteCurrency(name, bare);
       set(attributes, name, DecimalNode.valueOf(amount));
     }
   }
@@ -181,8 +214,8 @@ final class AttributeColumns {
     boolean isTruth = text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false");
     if (cell.type() == Cell.Type.NESTED || ListCell.isList(text)) {
       throw new IllegalArgumentException(
-          ("%s is a list, and an attribute has one value, got %s; to find each of them, take the"
-                  + " column with --column keywords=%1$s%s")
+          ("%s is a list, and an attribute has one value, got %s; to filter on its values, export"
+                  + " each as a column of true and false%s")
               .formatted(
                   name,
                   text,

@@ -42,7 +42,7 @@ class ListingColumnsTest {
           TOP10              |                 | {'value':'TOP10'}
           99 ¢               |                 | {'value':'99 ¢'}
           79.90 USD          |                 | name it as value:number, or as value:text
-          [red, blue]        |                 | --column keywords=value, or keep it whole as value:text
+          [red, blue]        |                 | a column of true and false, or keep it whole as value:text
           """)
   void aTablesCellGetsTheTypeThatItShows(String cell, @Nullable String option, String expected)
       throws Exception {
@@ -90,7 +90,7 @@ class ListingColumnsTest {
           'fee':{'amount':'5'}              | fee.amount:number   | {'fee.amount':5}
           'fee':{'amount':5}                | fee:members         | 'attributes':{'amount':5}
           'a':{'gb':1},'b':{'gb':2}         | a,b                 | gb is given twice
-          'tags':['red']                    | tags                | --column keywords=tags
+          'tags':['red']                    | tags                | a column of true and false
           'used':'t'                        | used:boolean        | {'used':true}
           """)
   void aMemberThatNoFilterWouldMatchIsRejectedWithItsCure(
@@ -215,6 +215,32 @@ class ListingColumnsTest {
   void anExpiryIsReadAsDatabasesWriteIt(String cell, @Nullable String option, String expected)
       throws Exception {
     assertThat(post("expires_at", cell, option)).contains(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          65,5 m²     ; size:number            ; as in size:number(UNIT)
+          65,5 m²     ; size:number(m²)        ; {'size':65.5}
+          65m2        ; size:number(m²)        ; {'size':65}
+          65          ; size:number(m²)        ; {'size':65}
+          ca. 65 qm   ; size:number(m²|qm|ca.) ; {'size':65}
+          85.000 km   ; size:number(km)        ; {'size':85000}
+          2,5 Zi.     ; size:number(Zi.)       ; {'size':2.5}
+          120 € VB    ; size:number(VB)        ; {'size':120}
+          950 €/Monat ; size:number(/Monat)    ; {'size':950}
+          5 km        ; size:number(m|km)      ; {'size':5}
+          5 km        ; size:number(m)         ; must be one amount
+          5 Mm        ; size:number(mm)        ; must be one amount
+          450k km     ; size:number(km)        ; must be one amount
+          12,50 €/m²  ; size:number(m²)        ; must be one amount
+          60 - 70 m²  ; size:number(m²)        ; must be one amount
+          """)
+  void onlyAUnitThatIsNamedIsLeftOut(String cell, String column, String expected) throws Exception {
+    assertThat(post("size", cell, "attributes=" + column, "--decimal=comma")).contains(expected);
   }
 
   @Test
