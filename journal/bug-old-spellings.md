@@ -61,3 +61,17 @@ A conversion let subscriptions with the same words share a mark. Two that were r
 **Test.** `RespelledStoreIT`, on a store that the real 0.4.0 made. Its known bug shows what is still open: a cluster that is not restored.
 
 **Cost.** A restore of a store node splits every subscribe again, and the posts from before the last leap. That was not timed on a large store. Unlike a conversion, it can change old results.
+
+## Without an operator
+
+0.6.0 changed spellings again, so every upgraded cluster has old ones, and nothing said so. The plan now notes that a `finalize` crossed such a level (`OldSpellings`), and `status` warns until that is cleared. A respell names its run of words, so `all` and `none` are mended too. The command `respell` is gone.
+
+| who respells, with no store | verdict |
+|---|---|
+| `finalize` runs the command | It has only a gateway's URL, and level 1 now ends with no command at all |
+| The planner runs it | It would copy the whole cluster to a node that has no disk of its own, unasked |
+| **Each matcher, for its live copies** | Chosen. It has the subscribes and the engine. The objection above was the lack of a format to say that it is done, and the plan now has one |
+
+A matcher says in one status which groups are live, and that it has been through all of them. That stays true of a group wherever it moves, so the planner needs no fresh roster to end it. Tested by `FinalizeTest.oldSubscriptionsAreRespelled…` and on folders of the real 0.5.0 by `StoredFeaturesIT`. It was not timed on a large cluster.
+
+**With a store it is still open.** The restore now also respells `all`, `none`, posts with marks and posts after the last leap (`RespelledStoreIT`). A running store could be mended, but not cheaply: the obstacles above stand for subscribes, and all copies of a shard would have to rewrite their posts at one position of the feed, and every result that one of them then enters be filled again. To refuse the `finalize` instead would deny every 0.5.0 with a store its upgrade in turn, for matches that it never had.

@@ -44,3 +44,13 @@ An operator who knows that no log disk went back says so with the empty file `fi
 **Cost.** The first start after 0.1.0 loads each checkpoint twice, and matches the retained feed without routers. That was not timed on a full feed.
 
 **Still open, and no fix is possible.** At trimmed positions a sound and a spoiled execution leave the same bytes on all disks (`…IsRefusedIfTheWritesThatItLacksAreTrimmed`).
+
+## Why a refusal does not close it
+
+It was proposed again to refuse every folder of 0.1.0 whose feed is trimmed, unless an operator vouches.
+
+1. Take a run in which the log went back and reused positions, and the run that made only the writes which the matcher saw at those positions. Continue both alike until the positions are trimmed. Where the two kinds of write leave the same counts and retry keys, or those have left the retry window, all disks are equal: 0.1.0 kept no checksum. So any rule treats both alike, and one that refuses the spoiled folder refuses the sound one.
+2. The feed is gone, so a refused group with no other holder cannot be made again, and the other holder is refused too. The only way on is to vouch, which opens the spoiled folder as it is. It even skips the `StateCheck`, which does find some spoiled folders. So a refusal of all would make operators vouch by habit, and let more through than now.
+3. Releases 0.2.0 to 0.5.0 opened such folders and gave them true checksums. No later rule can know those.
+
+What is left is the operator's own knowledge that most log disks went back under 0.1.0, which is beyond the fault model. The known issues say what to do then.

@@ -20,7 +20,6 @@ import org.nearwatch.cli.cluster.DemoCommand;
 import org.nearwatch.cli.cluster.KeysCommand;
 import org.nearwatch.cli.cluster.NodeCommand;
 import org.nearwatch.cli.cluster.RecoverCommand;
-import org.nearwatch.cli.cluster.RespellCommand;
 import org.nearwatch.cli.cluster.RestoreCommand;
 import org.nearwatch.cli.cluster.UpCommand;
 import org.nearwatch.cli.user.GiveUpCommand;
@@ -60,7 +59,6 @@ public final class Main {
           BackupCommand.class,
           RestoreCommand.class,
           RecoverCommand.class,
-          RespellCommand.class,
           WriteCommand.SubscribeCommand.class,
           WriteCommand.PostCommand.class,
           WatchCommand.class,

@@ -3,6 +3,7 @@ package org.nearwatch.cli.cluster;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -65,8 +66,11 @@ final class Amendments {
 
   /** A post's words with its marks, which go before any {@link Respelling}. */
   byte[] ofPost(long post, byte[] words) {
-    Set<String> marks = ofPosts.get(post);
-    if (marks == null) {
+    return withMarks(words, ofPosts.getOrDefault(post, Set.of()));
+  }
+
+  static byte[] withMarks(byte[] words, Collection<String> marks) {
+    if (marks.isEmpty()) {
       return words;
     }
     List<String> fields = fields(words, 0, words.length);
@@ -89,8 +93,8 @@ final class Amendments {
     return SubscribeFacts.withSpares(old, joined(fields), keywords);
   }
 
-  static boolean hasMark(byte[] words) {
-    return fields(words, 0, words.length).stream().anyMatch(field -> field.startsWith("@"));
+  static List<String> marksOf(byte[] words) {
+    return fields(words, 0, words.length).stream().filter(field -> field.startsWith("@")).toList();
   }
 
   static List<String> fields(byte[] data, int from, int to) {

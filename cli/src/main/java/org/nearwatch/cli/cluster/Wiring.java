@@ -25,7 +25,9 @@ import org.nearwatch.gateway.GatewayNode;
 import org.nearwatch.gateway.access.Certificates;
 import org.nearwatch.gateway.http.DemoControls;
 import org.nearwatch.gateway.http.HttpFront;
+import org.nearwatch.gateway.json.Resplitter;
 import org.nearwatch.matcher.MatcherNode;
+import org.nearwatch.matcher.room.HeapShares;
 import org.nearwatch.planner.PlannerNode;
 import org.nearwatch.raft.RaftLogNode;
 import org.nearwatch.router.RouterNode;
@@ -141,7 +143,13 @@ record Wiring(
       case LOG -> RaftLogNode.start(env, cluster, self, dir, keys);
       case GATEWAY -> new GatewayNode(env, cluster, self);
       case ROUTER -> new RouterNode(env, cluster, self);
-      case MATCHER -> new MatcherNode(env, cluster, self);
+      case MATCHER ->
+          new MatcherNode(
+              env,
+              cluster,
+              self,
+              HeapShares.of(Runtime.getRuntime().maxMemory()),
+              new Resplitter());
       case PLANNER -> new PlannerNode(env, cluster, self);
       case STORE -> new StoreNode(env, cluster, self);
     };

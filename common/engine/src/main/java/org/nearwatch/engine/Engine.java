@@ -443,6 +443,11 @@ public final class Engine {
     return fates;
   }
 
+  /** Whether a {@link Records#RESPELL} would give its subscription a spelling. */
+  public boolean gainsBy(byte[] respell) {
+    return Respells.adds(store, respell);
+  }
+
   public boolean contains(long subscription) {
     return store.subscriptions.find(subscription) != Blocks.NONE;
   }

@@ -1,19 +1,15 @@
 package org.nearwatch.engine;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Set;
+import java.util.Arrays;
 import org.nearwatch.core.record.Phrases;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SpelledWords;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
 
 /**
- * Gives a subscription further spellings of its keywords, and leaves its result as it is.
+ * Gives a subscription further spellings, and leaves its result as it is.
  *
  * <p>It never loses one. So any later summary still has a box for each term that it had, which a
  * copy that is behind relies on.
@@ -25,17 +21,12 @@ final class Respells {
   static void apply(Store store, Summaries summaries, RecordBatch batch, int pick) {
     byte[] data = batch.array(pick);
     int offset = batch.offset(pick);
-    SubscriptionKey key = Records.key(data, offset, 0);
-    int record = store.subscriptions.find(key.position());
+    int record = target(store, data, offset);
     if (record != Blocks.NONE) {
       byte[] page = store.subscriptions.arena.page(record);
-      int at = Arena.at(record);
-      if (key.equals(Subscriptions.key(page, at))
-          && !Subscriptions.has(page, at, Subscriptions.SPARED)) {
-        int from = Records.wordsFrom(data, offset);
-        String more = new String(data, from, Records.wordsTo(data, offset) - from, ISO_8859_1);
-        store.replace(record, subscribeWith(store, page, at, fields(more)), summaries);
-      }
+      SpelledWords words = wordsOf(store, record);
+      var _ = addTo(words, data, offset);
+      store.replace(record, subscribeWith(page, Arena.at(record), words), summaries);
     }
     // Routers have opened these terms even if they were not taken, and those boxes must go again.
     for (int t = batch.firstTerm(pick); t < batch.firstTerm(pick + 1); t++) {
@@ -43,31 +34,51 @@ final class Respells {
     }
   }
 
-  /** A batch of just the subscribe, with as many of the further spellings as fit. */
-  private static RecordBatch subscribeWith(Store store, byte[] page, int at, List<String> more) {
-    String words = new String(store.words(page, at), ISO_8859_1);
-    List<String> old = fields(words);
-    int divide = Filters.keywords(page, at, old.size());
-    Set<String> keywords = new LinkedHashSet<>(old.subList(0, divide));
-    List<String> filters = old.subList(divide, old.size());
-    int most = Math.min(Records.MAX_SPELLINGS, Records.MAX_TERMS - filters.size());
-    int room = Records.MAX_WORDS_BYTES - String.join("\n", keywords).length();
-    room -= filters.stream().mapToInt(field -> field.length() + 1).sum();
-    for (String spelling : more) {
-      if (keywords.size() < most && spelling.length() < room && keywords.add(spelling)) {
-        room -= spelling.length() + 1;
-      }
+  /** Whether a respell has a spelling that its subscription lacks, and has room for. */
+  static boolean adds(Store store, byte[] respell) {
+    int record = target(store, respell, 0);
+    return record != Blocks.NONE && addTo(wordsOf(store, record), respell, 0);
+  }
+
+  private static int target(Store store, byte[] respell, int offset) {
+    SubscriptionKey key = Records.key(respell, offset, 0);
+    int record = store.subscriptions.find(key.position());
+    if (record == Blocks.NONE) {
+      return record;
     }
-    List<String> all = new ArrayList<>(keywords);
-    all.addAll(filters);
+    byte[] page = store.subscriptions.arena.page(record);
+    int at = Arena.at(record);
+    return key.equals(Subscriptions.key(page, at))
+            && !Subscriptions.has(page, at, Subscriptions.SPARED)
+        ? record
+        : Blocks.NONE;
+  }
+
+  private static SpelledWords wordsOf(Store store, int record) {
+    byte[] page = store.subscriptions.arena.page(record);
+    int at = Arena.at(record);
+    byte[] words = store.words(page, at);
+    int keywords = Filters.keywords(page, at, Records.countFields(words, 0, words.length));
+    return new SpelledWords(words, keywords, Filters.all(page, at));
+  }
+
+  private static boolean addTo(SpelledWords words, byte[] respell, int offset) {
+    int from = Records.wordsFrom(respell, offset);
+    return words.add(
+        Records.k(respell, offset),
+        Arrays.copyOfRange(respell, from, Records.wordsTo(respell, offset)));
+  }
+
+  /** A batch of just the subscribe, with these words. */
+  private static RecordBatch subscribeWith(byte[] page, int at, SpelledWords words) {
     // The cap is a part of the result, as its first reach.
     var facts =
         new SubscribeFacts(
             0,
             false,
             Double.POSITIVE_INFINITY,
-            keywords.size(),
-            Filters.all(page, at),
+            words.keywords(),
+            words.all(),
             Subscriptions.owner(page, at),
             Subscriptions.has(page, at, Subscriptions.FILTERED)
                 ? Filters.where(page, at)
@@ -78,16 +89,12 @@ final class Respells {
             key.latE7(),
             key.lonE7(),
             Subscriptions.k(page, at),
-            String.join("\n", all).getBytes(ISO_8859_1),
+            words.toBytes(),
             facts,
             new byte[0]);
     Records.stamp(subscribe, 0, key.anchor(), key.lane(), 0);
     var batch = new RecordBatch(new Phrases());
     batch.add(key.position(), subscribe);
     return batch;
-  }
-
-  private static List<String> fields(String words) {
-    return List.of(words.split("\n", -1));
   }
 }

@@ -12,6 +12,7 @@ import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.plan.Draining;
 import org.nearwatch.core.plan.Health;
 import org.nearwatch.core.plan.Member;
+import org.nearwatch.core.plan.OldSpellings;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Releasing;
 import org.nearwatch.core.plan.Step;
@@ -58,6 +59,7 @@ public record ClusterView(
   public List<String> warnings() {
     List<String> warnings = new ArrayList<>(WeakSpots.warnings(plan));
     upgrade().warning().ifPresent(warnings::add);
+    OldSpellings.warning(plan).ifPresent(warnings::add);
     Set<String> known = nodes().keySet();
     List<String> absent =
         listed.stream().map(NodeSpec::name).filter(name -> !known.contains(name)).toList();

@@ -44,6 +44,7 @@ class EventTimesTest {
         empty.losses(),
         List.of(),
         FormatLevel.FIRST,
-        0);
+        0,
+        false);
   }
 }

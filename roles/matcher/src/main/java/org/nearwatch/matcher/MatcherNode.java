@@ -15,6 +15,7 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Losses;
 import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.record.Speller;
 import org.nearwatch.feed.ClusterKey;
 import org.nearwatch.feed.PlanFollower;
 import org.nearwatch.feed.PlanRelay;
@@ -39,19 +40,25 @@ public final class MatcherNode implements Node {
   /** Null while the disk is being read. */
   private @Nullable Parts parts;
 
-  /** Starts on the loop, with all of this process's heap. */
+  /** Starts on the loop, with all of this process's heap, and respells nothing. */
   public MatcherNode(Env env, ClusterSpec cluster, NodeSpec self) {
     this(env, cluster, self, HeapShares.of(Runtime.getRuntime().maxMemory()));
   }
 
   public MatcherNode(Env env, ClusterSpec cluster, NodeSpec self, HeapShares heap) {
+    this(env, cluster, self, heap, Speller.NONE);
+  }
+
+  public MatcherNode(
+      Env env, ClusterSpec cluster, NodeSpec self, HeapShares heap, Speller speller) {
     KeptFolders.open(
         env,
         cluster.logAddresses(),
         Storage::isState,
         kept ->
             Storage.open(
-                kept.env(), storage -> parts = new Parts(kept, cluster, self, heap, storage)));
+                kept.env(),
+                storage -> parts = new Parts(kept, cluster, self, heap, storage, speller)));
   }
 
   /** Until it has read its disk and the plan, a matcher is not ready and needs all of the feed. */
@@ -76,6 +83,7 @@ public final class MatcherNode implements Node {
     private final Reconciler reconciler;
     private final PlanFollower plans;
     private final RunCheck runs;
+    private final Respeller respeller;
     private final Env env;
     private final List<Address> logs;
 
@@ -92,7 +100,12 @@ public final class MatcherNode implements Node {
     private boolean planWaits;
 
     Parts(
-        KeptFolders folders, ClusterSpec cluster, NodeSpec spec, HeapShares heap, Storage storage) {
+        KeptFolders folders,
+        ClusterSpec cluster,
+        NodeSpec spec,
+        HeapShares heap,
+        Storage storage,
+        Speller speller) {
       this.self = spec.name();
       this.storage = storage;
       this.folders = folders;
@@ -125,6 +138,7 @@ public final class MatcherNode implements Node {
       lastCopies.watchHalves(reconciler::plan);
       new TransferServer(
           env, storage, new Peers(self, copies, matching.mender(), reconciler, lastCopies));
+      respeller = new Respeller(env, logs, copies, storage.bodies(), speller);
       runs = new RunCheck(env, logs, storage, this::onFollowed);
       plans = new PlanFollower(env, cluster.logAddresses(), this::onPlan);
       PlanRelay.serve(env, logs);
@@ -149,6 +163,7 @@ public final class MatcherNode implements Node {
         }
         disk.follow(plan);
         reconciler.onPlan(plan);
+        respeller.follow(plan);
       } else if (!asked) {
         asked = true;
         if (storage.checkpoints().isEmpty() && Math.max(reached, folders.history()) == 0) {
@@ -228,6 +243,7 @@ public final class MatcherNode implements Node {
         return;
       }
       reconciler.reportComing(status);
+      respeller.report(status);
       long planPosition = reconciler.plan().position();
       List<Group> lacking = reconciler.lacking();
       long awaited =

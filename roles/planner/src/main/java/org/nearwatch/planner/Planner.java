@@ -9,6 +9,7 @@ import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.plan.Member;
+import org.nearwatch.core.plan.OldSpellings;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.plan.Step;
@@ -140,6 +141,9 @@ public final class Planner {
     List<Step> urgent = memberSteps(plan, roster);
     if (plan.level() == FormatLevel.FIRST) {
       urgent.addAll(Upgrade.stepsFromFirstLevel(roster));
+    }
+    if (OldSpellings.areRespelled(plan, roster)) {
+      urgent.add(new Step.Respelled());
     }
     return urgent.isEmpty() ? place(plan, roster, nowMillis) : propose(plan, urgent);
   }

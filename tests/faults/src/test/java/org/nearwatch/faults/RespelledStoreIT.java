@@ -3,6 +3,7 @@ package org.nearwatch.faults;
 import static org.nearwatch.faults.Programs.nearwatch;
 import static org.nearwatch.faults.Programs.run;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -17,23 +18,47 @@ class RespelledStoreIT {
   @Test
   void aRestoreAfterTheFinalizeGivesItsSearchesAndPostsTodaysWords() throws Exception {
     Path dir = StoreFoundingIT.unpack("backup-words-0.4.0");
-    Path next = dir.resolve("next");
     run(nearwatch(StoreFoundingIT.restore(dir)));
-    try (var cluster = StoreFoundingIT.start(dir)) {
-      cluster.awaitHealthy();
-      cluster.insist("POST", "/v1/cluster/finalize", "");
-      Path file = dir.resolve(StoredClusterIT.DESCRIPTION);
-      String backup = next.resolve(StoredClusterIT.BACKUP).toString();
-      run(nearwatch(List.of("backup", backup, "--cluster=" + file)));
-      run("cp", file, next);
-    }
-
-    run(nearwatch(StoreFoundingIT.restore(next)));
+    Path next = finalizedAndRestored(dir);
 
     try (var cluster = StoreFoundingIT.start(next)) {
       StoreFoundingIT.assertNewSearchesFindOldPosts(cluster, Map.of("50m2", "Angebot: 50 m²"));
       StoreFoundingIT.assertOldSearchesFindWhatNewOnesDo(cluster, dir);
     }
+  }
+
+  @Test
+  void itAlsoRespellsFiltersAndLaterPostsAndEndsTheWarning() throws Exception {
+    Path dir = StoredFeaturesIT.unpack("store-0.5.0");
+    Path fresh = Programs.freshFolder("respelled-features");
+    run("cp", "-R", dir.resolve(StoredClusterIT.BACKUP), fresh);
+    Files.writeString(
+        fresh.resolve(StoredClusterIT.DESCRIPTION),
+        Cluster.withStores(Cluster.description(Cluster.PORT, "")));
+    run(nearwatch(StoreFoundingIT.restore(fresh)));
+
+    try (var cluster = StoreFoundingIT.start(finalizedAndRestored(fresh))) {
+      StoreFoundingIT.awaitRespelled(cluster);
+      StoreFoundingIT.assertNewSearchesFindOldPosts(cluster, Map.of("mens jeans", "men's jeans"));
+      StoredFeaturesIT.assertOldSearchesDoWithoutApostrophes(cluster, dir);
+    }
+  }
+
+  /** Gives the folder of the restored cluster. */
+  private static Path finalizedAndRestored(Path dir) throws Exception {
+    Path next = dir.resolve("next");
+    try (var cluster = StoreFoundingIT.start(dir)) {
+      cluster.awaitHealthy();
+      cluster.insist("POST", "/v1/cluster/finalize", "");
+      cluster.awaitStatus(
+          "the advice", now -> now.path("warnings").toString().contains("and restore it"));
+      Path file = dir.resolve(StoredClusterIT.DESCRIPTION);
+      String backup = next.resolve(StoredClusterIT.BACKUP).toString();
+      run(nearwatch(List.of("backup", backup, "--cluster=" + file)));
+      run("cp", file, next);
+    }
+    run(nearwatch(StoreFoundingIT.restore(next)));
+    return next;
   }
 
   @Test

@@ -109,19 +109,23 @@ class StoreFoundingIT {
         dir.resolve(StoredClusterIT.DESCRIPTION), Cluster.description(Cluster.PORT, ""));
     run(nearwatch(restore(dir)));
     List<JsonNode> results = results(dir);
-    List<String> respell =
-        List.of("respell", "--cluster=" + dir.resolve(StoredClusterIT.DESCRIPTION));
     try (var cluster = start(dir)) {
-      cluster.awaitHealthy();
-      cluster.insist("POST", "/v1/cluster/finalize", "");
+      awaitRespelled(cluster);
 
-      assertThat(run(nearwatch(respell))).containsPattern("respelled [1-9]");
-
-      assertThat(run(nearwatch(respell))).contains("respelled 0 of " + results.size());
       assertThat(matches(cluster, results, 0))
           .containsExactlyElementsOf(results.stream().map(each -> each.get("matches")).toList());
       assertOldSearchesFindWhatNewOnesDo(cluster, dir);
     }
+  }
+
+  static void awaitRespelled(Cluster cluster) throws Exception {
+    cluster.awaitStatus(
+        "today's spellings",
+        now -> isFinalized(now) && !now.path("warnings").toString().contains("spellings"));
+  }
+
+  static boolean isFinalized(JsonNode status) {
+    return status.path("format_level").asInt() == NextRelease.LEVEL - 1;
   }
 
   /** Release 0.3.0 missed each of these texts. It is posted where its search is pinned. */

@@ -1,5 +1,6 @@
 package org.nearwatch.sim;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -35,6 +36,7 @@ class FinalizeTest extends FourMatchers {
     beginWith(NEW);
 
     assertThat(plan().level()).isEqualTo(NEW);
+    assertThat(plan().oldSpellings()).isFalse();
     assertThat(gateway.view().upgrade().warning()).isEmpty();
   }
 
@@ -83,6 +85,30 @@ class FinalizeTest extends FourMatchers {
     assertThat(
             log.propose(new PlanChange(plan().version(), List.of(new Step.SetLevel(OLD)))).status())
         .isEqualTo(Outcome.Status.REJECTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60, 110, 150, 400})
+  void oldSubscriptionsAreRespelledThoughTheirHoldersAndTheLeaderDie(int afterMillis) {
+    speller = _ -> List.of("bike\ntandem".getBytes(UTF_8), "broken".getBytes(UTF_8));
+    beginAndRollAll();
+    assertThat(finalizeNow()).isEqualTo(RAISED);
+    world.await("the plan", LIMIT_MILLIS, () -> plan().oldSpellings());
+    assertThat(gateway.view().warnings().toString()).contains("new spellings");
+    world.runFor(afterMillis);
+    restart(log.awaitReady().name(), NEW);
+    holders().forEach(holder -> restart(holder, NEW));
+
+    world.await("the respells", LIMIT_MILLIS, () -> !plan().oldSpellings());
+
+    long wanted = post("tandem", 2);
+    long last = post("tandem broken", 1);
+    List<ReadOutcome> outcomes = new ArrayList<>();
+    gateway.read(first, last, outcomes::add);
+    world.await("a read", LIMIT_MILLIS, () -> !outcomes.isEmpty());
+    assertThat(((ReadOutcome.Found) outcomes.getFirst()).matches())
+        .map(post -> post.position())
+        .containsExactly(wanted);
   }
 
   @Test

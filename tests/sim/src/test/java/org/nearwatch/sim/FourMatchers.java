@@ -17,6 +17,7 @@ import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Speller;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.delivery.ReadOutcome;
 import org.nearwatch.feed.Outcome;
@@ -44,6 +45,7 @@ abstract class FourMatchers {
   final List<NodeSpec> others = new ArrayList<>();
   ClusterSpec cluster;
   HeapShares heap = HeapShares.of(2L << 30);
+  Speller speller = Speller.NONE;
   SimLog log;
   GatewayNode gateway;
   SubscriptionKey first;
@@ -167,7 +169,7 @@ abstract class FourMatchers {
             yield gateway;
           }
           case ROUTER -> new RouterNode(env, cluster, self);
-          case MATCHER -> new MatcherNode(env, cluster, self, heap);
+          case MATCHER -> new MatcherNode(env, cluster, self, heap, speller);
           default -> new PlannerNode(env, cluster, self);
         };
     PresenceReporter.start(env, cluster, self, reporting(self, node, env));

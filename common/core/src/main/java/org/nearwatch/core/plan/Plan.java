@@ -33,6 +33,7 @@ import org.nearwatch.core.wire.WireWriter;
  * @param level the {@link FormatLevel} that every node writes
  * @param lostHistory a position that a client has proved the log to have lost, until an operator
  *     has seen to that; otherwise 0
+ * @param oldSpellings whether live writes may lack spellings that they would get at this level
  */
 public record Plan(
     long version,
@@ -50,7 +51,8 @@ public record Plan(
     Losses losses,
     List<Shard> shards,
     int level,
-    long lostHistory) {
+    long lostHistory,
+    boolean oldSpellings) {
   /** The first format level that has {@link #lostHistory}. */
   public static final int LOST_HISTORY_LEVEL = 2;
 
@@ -62,6 +64,7 @@ public record Plan(
   private static final int HAS_STORE = 16;
   private static final int HAS_REBUILT = 32;
   private static final int HAS_LEVEL = 64;
+  private static final int OLD_SPELLINGS = 128;
 
   /** Before the first change: no lanes, so no subscription can be admitted. */
   public static final Plan EMPTY =
@@ -109,7 +112,8 @@ public record Plan(
         losses,
         List.of(),
         FormatLevel.FIRST,
-        0);
+        0,
+        false);
   }
 
   /** What was done at a position, and why. */
@@ -212,6 +216,7 @@ public record Plan(
     List<Group> rebuilt = groups.values().stream().filter(Group::rebuilt).toList();
     flags |= rebuilt.isEmpty() ? 0 : HAS_REBUILT;
     flags |= level > FormatLevel.FIRST ? HAS_LEVEL : 0;
+    flags |= oldSpellings ? OLD_SPELLINGS : 0;
     out.varint(nextGroupId).varint(copies).u8(flags);
     if (level > FormatLevel.FIRST) {
       out.varint(level);
@@ -248,10 +253,6 @@ public record Plan(
     int nextGroupId = in.varint();
     int copies = in.varint();
     int flags = in.u8();
-    if (flags
-        > (PAUSED | HAS_LOSSES | HAS_ANNEX | HAS_RESCUES | HAS_STORE | HAS_REBUILT | HAS_LEVEL)) {
-      throw new MalformedException("a plan has unknown flags");
-    }
     int level = (flags & HAS_LEVEL) == 0 ? FormatLevel.FIRST : in.varint();
     long lostHistory = level >= LOST_HISTORY_LEVEL ? in.varlong() : 0;
     String planner = in.string();
@@ -287,6 +288,7 @@ public record Plan(
         losses,
         List.copyOf(shards),
         level,
-        lostHistory);
+        lostHistory,
+        (flags & OLD_SPELLINGS) != 0);
   }
 }

@@ -44,6 +44,7 @@ final class PlanEditor {
   private long moves;
   private long lostHistory;
   private int level;
+  private boolean oldSpellings;
 
   PlanEditor(Plan base, long position) {
     this.base = base;
@@ -62,6 +63,7 @@ final class PlanEditor {
     losses = base.losses();
     annex = base.annex();
     level = base.level();
+    oldSpellings = base.oldSpellings();
   }
 
   Plan apply(PlanChange change) throws RejectedException {
@@ -104,7 +106,8 @@ final class PlanEditor {
         losses.after(position, base.wholeLanes(), givenUp.values(), groups),
         List.copyOf(shards),
         level,
-        lostHistory);
+        lostHistory,
+        oldSpellings);
   }
 
   private void apply(Step step) throws RejectedException {
@@ -164,6 +167,7 @@ final class PlanEditor {
       case Step.Leapt(long from) -> losses = losses.with(new Losses.Gap(from, position));
       case Step.LeaptEarlier(long from, long to) -> losses = losses.with(new Losses.Gap(from, to));
       case Step.CloseLanes(long before) -> closing = new Split.Since(before);
+      case Step.Respelled() -> oldSpellings = false;
       case Step.SetPaused(boolean value) -> paused = value;
       case Step.SetCopies(int value) -> copies = value;
       case Step.SetPlanner(String name) -> planner = name;
@@ -175,6 +179,7 @@ final class PlanEditor {
     require(value >= level, "the format level cannot fall");
     if (value > level && !base.lanes().isEmpty()) {
       note("raise the format level to " + value, "an upgrade was finalized");
+      oldSpellings |= OldSpellings.areLeftByRaise(level, value);
     }
     level = value;
   }

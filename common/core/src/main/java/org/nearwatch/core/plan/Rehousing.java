@@ -131,6 +131,8 @@ public final class Rehousing {
         old.losses(),
         shards,
         old.level(),
-        old.lostHistory());
+        old.lostHistory(),
+        // A restore respells a store, but leaves `all` and `none` as they are when it makes one.
+        old.oldSpellings() && !old.hasStore());
   }
 }

@@ -56,8 +56,9 @@ public final class Records {
   public static final byte REPOST = 11;
 
   /**
-   * Gives a subscription further spellings of its keywords, for the posts that follow. Only a feed
-   * with no store has it, from {@link #RESPELL_LEVEL}.
+   * Gives a subscription further spellings, for the posts that follow. In place of k it names their
+   * run of the {@link SpelledWords}, which is 0 below format level 3. Only a feed with no store has
+   * it, from {@link #RESPELL_LEVEL}.
    */
   public static final byte RESPELL = 12;
 
@@ -194,8 +195,12 @@ public final class Records {
   }
 
   public static byte[] respell(SubscriptionKey key, byte[] spellings) {
+    return respell(key, 0, spellings);
+  }
+
+  public static byte[] respell(SubscriptionKey key, int run, byte[] spellings) {
     byte[] target = new WireWriter().i64(key.position()).toBytes();
-    byte[] record = subscribe(key.latE7(), key.lonE7(), 0, spellings, target);
+    byte[] record = subscribe(key.latE7(), key.lonE7(), run, spellings, target);
     record[0] = RESPELL;
     stamp(record, 0, key.anchor(), key.lane(), 0);
     return record;
@@ -379,7 +384,8 @@ public final class Records {
   private static boolean isRespell(byte[] data, int at, int length) {
     return length >= SUBSCRIBE_WORDS
         && wordsTo(data, at) + Long.BYTES == at + length
-        && k(data, at) == 0
+        && k(data, at) >= 0
+        && k(data, at) <= MAX_KEYWORDS + 1
         && countFields(data, wordsFrom(data, at), wordsTo(data, at)) <= MAX_SPELLINGS
         && hasPlace(data, at);
   }

@@ -66,15 +66,16 @@ public record SubscribeFacts(
    * @param words in place of its own, of which so many fields spell its {@code keywords}
    */
   public static byte[] withSpares(byte[] subscribe, byte[] words, int keywords) {
-    return with(subscribe, words, keywords, sparesFor(Records.k(subscribe, 0)));
+    return with(
+        subscribe, words, keywords, of(subscribe, 0).all, sparesFor(Records.k(subscribe, 0)));
   }
 
-  /** The same, with the spares that it has. */
-  public static byte[] withWords(byte[] subscribe, byte[] words, int keywords) {
-    return with(subscribe, words, keywords, spares(subscribe, 0));
+  /** A subscribe with other words. */
+  public static byte[] withWords(byte[] subscribe, SpelledWords words) {
+    return with(subscribe, words.toBytes(), words.keywords(), words.all(), spares(subscribe, 0));
   }
 
-  private static byte[] with(byte[] subscribe, byte[] words, int keywords, int spares) {
+  private static byte[] with(byte[] subscribe, byte[] words, int keywords, int[] all, int spares) {
     SubscribeFacts old = of(subscribe, 0);
     SubscriptionKey key = Records.key(subscribe, 0, 0);
     int k = Records.k(subscribe, 0);
@@ -85,7 +86,7 @@ public record SubscribeFacts(
             k,
             words,
             new SubscribeFacts(
-                spares, old.existing, old.cap, keywords, old.all, old.owner, old.where, old.tags),
+                spares, old.existing, old.cap, keywords, all, old.owner, old.where, old.tags),
             Arrays.copyOfRange(subscribe, Records.bodyFrom(subscribe, 0), subscribe.length));
     Records.stamp(spared, 0, key.anchor(), key.lane(), Records.group(subscribe, 0));
     return spared;

@@ -7,9 +7,15 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Speller;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.words.KeywordSpellings;
 import org.nearwatch.words.Spellings;
@@ -19,7 +25,9 @@ import org.nearwatch.words.Words;
  * Splits the text and keywords of a stored write again, by this release's rules. Reusable, and
  * confined to one thread.
  */
-public final class Resplitter {
+public final class Resplitter implements Speller {
+  private static final Set<String> KEYWORD_LISTS = Set.of("keywords", "all", "none");
+
   private final Words words = new Words();
   private final Words keywordWords = new Words();
   private final Spellings spellings = new Spellings();
@@ -58,6 +66,37 @@ public final class Resplitter {
         .limit(Records.MAX_SPELLINGS)
         .collect(joining("\n"))
         .getBytes(UTF_8);
+  }
+
+  /** A keyword that would be refused today adds nothing to its run. */
+  @Override
+  public List<byte[]> runsOf(byte[] subscribe) throws IOException {
+    var body = new RecordBody(subscribe, 0, subscribe.length);
+    body.keywords.appendTo(strings.clear().raw("{\"keywords\":["));
+    body.data.appendTo(strings.raw(body.data.isEmpty() ? "]" : "],")).raw('}');
+    Map<String, List<String>> lists = new HashMap<>();
+    try (JsonParser parser = json.createParser(strings.toString())) {
+      parser.nextToken();
+      for (String field; (field = parser.nextFieldName()) != null; parser.skipChildren()) {
+        if (parser.nextToken() == JsonToken.START_ARRAY && KEYWORD_LISTS.contains(field)) {
+          List<String> typed = lists.computeIfAbsent(field, _ -> new ArrayList<>());
+          while (parser.nextToken() == JsonToken.VALUE_STRING) {
+            typed.add(parser.getText());
+          }
+        }
+      }
+    }
+    List<byte[]> runs = new ArrayList<>();
+    runs.add(spell(lists.getOrDefault("keywords", List.of())));
+    lists.getOrDefault("all", List.of()).forEach(each -> runs.add(spell(List.of(each))));
+    runs.add(spell(lists.getOrDefault("none", List.of())));
+    return runs;
+  }
+
+  private byte[] spell(List<String> typed) {
+    sought.clear();
+    typed.forEach(sought::add);
+    return sought.toBytes();
   }
 
   /** Takes up a post, which needs no more of its words than its body uses. */
