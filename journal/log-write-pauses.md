@@ -99,3 +99,8 @@ a drained node, since the alternative is no writes; the lead does not bounce, be
 
 In `six-machines-9` the leader's loss cost 571, 509 and 690 ms. One restarted log node had caught up only 59.8 s after its power cut: Ratis's appender to it failed
 (`updateIncreasingly 10398 -> 10397`), and the watchdog's hand-over cured that 12 s later. The race itself is not mended.
+
+## Tests that need the lead to stay
+
+On a busy machine a 300 ms timer can start an election at any moment, which fails a test that asserts an unchanged term or reaches into the leader. Scaling all timers for tests would only make that rarer, and would leave the real values untested, so it was not tried.
+`RealLog.pinLeader` stops the timers instead. Hand-overs still work, so a test of one can no longer pass by a chance election. A leader whose disk stalls for 250 ms still hands over, which remains a race.

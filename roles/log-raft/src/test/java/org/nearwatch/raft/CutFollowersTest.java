@@ -33,7 +33,7 @@ class CutFollowersTest {
       refusing.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
       log.start(0, 1, 2);
       log.write(10);
-      int leader = log.awaitReady(0, 1, 2);
+      int leader = log.pinLeader();
 
       divert(log, (leader + 1) % 3, (leader + 2) % 3, refusing);
       divert(log, (leader + 2) % 3, (leader + 1) % 3, refusing);

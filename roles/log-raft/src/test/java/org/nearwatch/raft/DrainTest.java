@@ -37,7 +37,7 @@ class DrainTest {
     try (RealLog log = new RealLog(root)) {
       log.start(0, 1, 2);
       log.write(100);
-      int leader = log.awaitReady(0, 1, 2);
+      int leader = log.pinLeader();
       int heir = (leader + 1) % 3;
       log.host(heir).setRefusesAppends(true);
       log.await("the heir to fall behind", () -> lagAfterWrite(log, leader, heir) > 100);
@@ -59,7 +59,7 @@ class DrainTest {
   void aDrainedLeaderKeepsTheLeadWhileItsHeirIsNearlyFull() throws IOException {
     try (RealLog log = new RealLog(root)) {
       log.start(0, 1, 2);
-      int leader = log.awaitReady(0, 1, 2);
+      int leader = log.pinLeader();
       int heir = (leader + 1) % 3;
       log.host(heir).setFreeBytes(Setting.DISK_RESERVE_BYTES.defaultValue() - 1);
       log.await("the heir to notice", () -> log.figure(heir, "feed_disk_short") == 1);

@@ -55,7 +55,6 @@ class ElectionsTest {
     try (RealLog log = new RealLog(root)) {
       int leader = startWithMeekFollowers(log);
       Innards innards = new Innards(log.host(leader));
-      log.await("its timer's first look", innards::hasNoticedItsLead);
       innards.endOwnTimer();
       log.stop((leader + 1) % 3, (leader + 2) % 3);
 
@@ -84,13 +83,7 @@ class ElectionsTest {
   private static int startWithMeekFollowers(RealLog log) throws Exception {
     log.start(0, 1, 2);
     log.write(100);
-    int leader = log.awaitReady(0, 1, 2);
-    for (int node : new int[] {(leader + 1) % 3, (leader + 2) % 3}) {
-      Innards follower = new Innards(log.host(node));
-      follower.endOwnTimer();
-      log.await("a follower", follower::endFollowersTimer);
-    }
-    return leader;
+    return log.pinLeader();
   }
 
   @Test

@@ -121,8 +121,26 @@ final class Innards {
     elections.stop();
   }
 
+  /**
+   * Keeps a node from standing or stepping down for any silence, until another asks for a pre-vote
+   * or the lead moves. Says whether that holds already, and the node leads or follows as expected.
+   */
+  boolean ignoreSilence(boolean leading, long term) {
+    synchronized (division) {
+      RatisInternals.set(elections, "waitUntilMillis", Long.MAX_VALUE);
+      Thread timer = (Thread) role("followerState");
+      boolean settled =
+          leading ? isLeader() && hasNoticedItsLead() : endFollowersTimer() && !timer.isAlive();
+      return settled && run.term() == term;
+    }
+  }
+
+  long term() {
+    return run.term();
+  }
+
   /** Whether its own timer has run since it took the lead. */
-  boolean hasNoticedItsLead() {
+  private boolean hasNoticedItsLead() {
     synchronized (division) {
       return RatisInternals.get(elections, "ledTerm").equals(run.term());
     }

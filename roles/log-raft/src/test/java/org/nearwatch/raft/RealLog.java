@@ -347,6 +347,30 @@ final class RealLog implements Closeable {
     return leader[0];
   }
 
+  /**
+   * Waits for the leader of three, and stops the election timers, which a busy machine would set
+   * off. The lead then moves only if it is handed over or given up.
+   */
+  int pinLeader() {
+    int[] leader = new int[1];
+    await(
+        "the timers to stop",
+        () -> {
+          leader[0] = awaitReady(0, 1, 2);
+          try {
+            long term = new Innards(host(leader[0])).term();
+            boolean pinned = true;
+            for (int after = 2; after >= 0; after--) {
+              pinned &= new Innards(host((leader[0] + after) % 3)).ignoreSilence(after == 0, term);
+            }
+            return pinned;
+          } catch (ReflectiveOperationException e) {
+            throw RatisInternals.changed(e);
+          }
+        });
+    return leader[0];
+  }
+
   void await(String what, BooleanSupplier condition) {
     long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(PATIENCE_SECONDS);
     while (!condition.getAsBoolean()) {

@@ -24,7 +24,7 @@ class SenderTest {
   void anAnswerInMidRequestEndsRatissSenderAndNotOursWhichAlsoStepsBackAtOnce() throws Exception {
     try (RealLog log = new RealLog(root)) {
       log.start(0, 1, 2);
-      int leader = log.awaitReady(0, 1, 2);
+      int leader = log.pinLeader();
       for (int i = 0; i < 5; i++) {
         log.write(1);
       }
@@ -52,7 +52,7 @@ class SenderTest {
     try (RealLog log = new RealLog(root)) {
       log.start(0, 1, 2);
       log.write(1);
-      int leader = log.awaitReady(0, 1, 2);
+      int leader = log.pinLeader();
       // So that no other node can take over, and commit the post in its turn.
       log.stop((leader + 2) % 3);
       LogAppender sender = new Innards(log.host(leader)).sender((leader + 1) % 3);

@@ -54,7 +54,7 @@ class SlowLeaderTest {
     try (RealLog log = new RealLog(root)) {
       log.start(0, 1, 2);
       log.write(100);
-      int leader = log.awaitReady(0, 1, 2);
+      int leader = log.pinLeader();
       Innards innards = new Innards(log.host(leader));
       innards.rememberBetterTimes();
       innards.delayProposals(Duration.ofMillis(300));
