@@ -1,4 +1,4 @@
-# A backup that lacks a post cannot be given a store (open)
+# A backup that lacks a post cannot be given a store
 
 **Found by** a tester of the store.
 
@@ -6,4 +6,6 @@
 
 **Cause.** Making a store demands every body. A backup that is taken after giving that group up is whole, but the message does not say so.
 
-No fix was tried, and it has no test yet.
+**Fix.** A restore [leaves such records out](bug-restore-waits-for-lost-record.md), and names them.
+
+**Test.** `StoreFoundingIT.writesThatTheBackupLacksAreLeftOutAndChangeNoOtherResult`.

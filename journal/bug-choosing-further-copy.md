@@ -1,4 +1,4 @@
-# Choosing the further copy of a shard can leave it with none (open)
+# Choosing the further copy of a shard can leave it with none
 
 **Found by** a tester of the store's fixes. The [choice](store-holds.md) is new, so no release had this.
 
@@ -7,6 +7,6 @@ other nodes made the shard again and won once more.
 
 **Cause.** The log had trimmed the feed that the further copy needed, and its report has the same words either way. A copy that is remade from the feed counts as chosen.
 
-**A fix, not yet tried.** Offer no choice for a stranded copy, and let a further copy beat a remade one. Until then the manual has the operator keep every folder.
+**Fix.** [bug-choosing-further-copy-loses-shard](bug-choosing-further-copy-loses-shard.md) has it.
 
-**Test.** `FurthestCopyTest.anOperatorCanChooseTheFurtherCopyThoughTheFeedIsWhole`, expected to fail. The trimmed case has none.
+**Tests.** `FurthestCopyTest.anOperatorCanChooseTheFurtherCopyThoughTheFeedIsWhole`, and for the trimmed case `ChoosingTest.oneThatCannotGoOnIsKeptButNeverOffered`.

@@ -1,4 +1,4 @@
-# An unreadable subscribe stops all results after a restore (open)
+# An unreadable subscribe stops all results after a restore
 
 **Found by** a tester of the store.
 
@@ -6,4 +6,6 @@
 
 **Cause.** It was not traced. Probably a rebuild's listing of subscribes fails as a whole at one that cannot be read, and then any rebuild would. Before [backups went on beside such records](bug-unreadable-record-stops-shard.md), there was no backup at all.
 
-No fix was tried, and it has no test yet.
+**Fix.** A restore [leaves such records out](bug-restore-waits-for-lost-record.md). Without a restore the group still cannot be rebuilt, which is a known issue.
+
+**Test.** `LastingDamageTest.aRestoreLeavesOutASubscribeThatNoNodeCanRead`.
