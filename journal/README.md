@@ -374,7 +374,7 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-restore-after-recovery-remade](bug-restore-after-recovery-remade.md): A restore lost what an earlier recovery had kept.
 - [bug-take-back-drops-kept-writes](bug-take-back-drops-kept-writes.md): Taking a recovery back lost writes from before it.
 - [bug-unproven-matcher-folder](bug-unproven-matcher-folder.md): An old matcher folder was trusted without proof.
-- [bug-choosing-further-copy](bug-choosing-further-copy.md): Choosing the further copy of a shard can leave it with none (open).
+- [bug-choosing-further-copy](bug-choosing-further-copy.md): Choosing the further copy of a shard can leave it with none.
 - [bug-unread-checkpoint-loses-furthest](bug-unread-checkpoint-loses-furthest.md): A read error on the furthest copy lets a stale one win a recovery (open).
 - [bug-choosing-further-copy-loses-shard](bug-choosing-further-copy-loses-shard.md): Choosing a further copy could leave its shard with none.
 - [bug-stale-store-node-answers](bug-stale-store-node-answers.md): A store node that could not reach a rolled-back log answered from the lost history.
@@ -405,7 +405,7 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-up-starts-beside-restored-data](bug-up-starts-beside-restored-data.md): After a restore, `up` started an empty cluster.
 - [bug-backup-blames-the-shards](bug-backup-blames-the-shards.md): A backup that spanned a forced recovery blamed the shards.
 - [bug-backup-blames-the-log](bug-backup-blames-the-log.md): A backup that could not write blamed the log, and its time-out might never come.
-- [bug-bodyless-backup-gets-no-store](bug-bodyless-backup-gets-no-store.md): A backup that lacks a post cannot be given a store (open).
+- [bug-bodyless-backup-gets-no-store](bug-bodyless-backup-gets-no-store.md): A backup that lacks a post cannot be given a store.
 
 ### The disks of matchers and store nodes
 
@@ -433,13 +433,13 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-scar-spreads-damage](bug-scar-spreads-damage.md): A backup lacked records that only its source could not read.
 - [bug-damaged-row-stops-shard](bug-damaged-row-stops-shard.md): A row that no store node could read stopped its shard, or all its expiry.
 - [bug-scar-keeps-drain-from-ending](bug-scar-keeps-drain-from-ending.md): Beside a record that no store node could read, a drain never ended.
-- [bug-scar-stops-erasure](bug-scar-stops-erasure.md): A record that no store node can read keeps its neighbours from being erased (open).
+- [bug-scar-stops-erasure](bug-scar-stops-erasure.md): A record that no store node can read kept its neighbours from being erased.
 - [bug-stale-holder-refuses-scar](bug-stale-holder-refuses-scar.md): A holder with a stale copy never took a scarred one.
 - [bug-lost-finalize-lets-old-release-in](bug-lost-finalize-lets-old-release-in.md): After a lost finalize, 0.4.0 restored a backup and let renewed posts expire.
 - [bug-lost-subscribe-never-erased](bug-lost-subscribe-never-erased.md): A subscription that a forced recovery had lost was never erased.
 - [bug-unreadable-post-cannot-leave](bug-unreadable-post-cannot-leave.md): A post that no store node could read could not be withdrawn, and did not expire.
 - [bug-restore-waits-for-lost-record](bug-restore-waits-for-lost-record.md): A restored cluster waited for records that could never come.
-- [bug-scarred-subscribe-stops-restore](bug-scarred-subscribe-stops-restore.md): An unreadable subscribe stops all results after a restore (open).
+- [bug-scarred-subscribe-stops-restore](bug-scarred-subscribe-stops-restore.md): An unreadable subscribe stops all results after a restore.
 
 ### Placement, repairs and lost groups
 

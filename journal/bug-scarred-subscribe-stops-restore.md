@@ -8,4 +8,4 @@
 
 **Fix.** A restore [leaves such records out](bug-restore-waits-for-lost-record.md). Without a restore the group still cannot be rebuilt, which is a known issue.
 
-**Test.** `LastingDamageTest.aRestoreLeavesOutASubscribeThatNoNodeCanRead`.
+**Test.** `LastingDamageTest.aRestoreLeavesOutASubscribeThatNoNodeCanRead`. Writing it showed that the known issue's test asked as of a position that the feed never reached, and that the log refused all its subscribes. So it failed with no damage too. It now first gets a page from the sound shard.

@@ -119,6 +119,7 @@ final class StoreFounding {
       }
       while (shards.size() < shardCount) {
         shards.add(new ShardDraft(shards.size(), disk, sizes, origin.wallMillis()));
+        shards.getLast().contents().writeAt(origin.plan()::level);
       }
       try {
         fill();

@@ -281,7 +281,10 @@ final class ShardCopy {
     }
     if (!scars().isEmpty()) {
       return "no node can read the records at positions "
-          + scars().stream().map(scar -> scar.positions().toString()).collect(joining(", "));
+          + scars().stream()
+              .map(scar -> scar.positions().toString())
+              .distinct()
+              .collect(joining(", "));
     }
     return isPassedOver()
         ? "another copy was chosen after a forced recovery; a second recovery would choose anew"

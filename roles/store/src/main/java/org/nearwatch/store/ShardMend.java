@@ -209,9 +209,10 @@ final class ShardMend {
     String name = copy.shelf.newName();
     long salt = loop.random().nextLong();
     long heapBytes = shop.sizes.largestSegmentBytes() / 4;
+    int level = shop.env.level().current();
     newNames.add(name);
     chore(
-        () -> patch.writeSome(shop.env.disk(), name, salt, loop.wallMillis(), heapBytes),
+        () -> patch.writeSome(shop.env.disk(), name, salt, loop.wallMillis(), heapBytes, level),
         part -> {
           parts.add(part);
           write(patch);

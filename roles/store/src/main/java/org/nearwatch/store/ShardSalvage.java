@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.record.Terms;
+import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.store.index.Image;
 import org.nearwatch.store.index.Patch;
 import org.nearwatch.store.index.Rewording;
@@ -74,7 +75,9 @@ public final class ShardSalvage {
       for (long salt = old.file().salt(); patch.hasMore(); ) {
         salt = Terms.mix(salt + 1);
         String name = Shelf.segmentName(checkpoint.shard(), salt);
-        parts.add(patch.writeSome(disk, name, salt, wallMillis, SEGMENT_HEAP_BYTES));
+        // Any release that can open the backup reads these. Its nodes bring them to their level.
+        parts.add(
+            patch.writeSome(disk, name, salt, wallMillis, SEGMENT_HEAP_BYTES, FormatLevel.FIRST));
       }
     }
     Image image = new Image(0, 0, checkpoint.image().superseded(), List.copyOf(parts), 0);

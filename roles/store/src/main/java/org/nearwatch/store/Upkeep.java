@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.record.StandIn;
 import org.nearwatch.store.index.Contents;
@@ -75,6 +76,7 @@ final class Upkeep {
     shelf.hold(contents.files());
     contents.reportDamageTo(this::onDamage);
     contents.standInFor(this::isScarred);
+    contents.writeAt(shop.env.level()::current);
   }
 
   private boolean isScarred(long position) {
@@ -110,12 +112,12 @@ final class Upkeep {
   }
 
   void noteScars(List<Scar> found, long asOfMillis) {
-    scarsAsOfMillis = asOfMillis;
-    scars =
-        damaged
-            ? found.stream().filter(scar -> contents.files().contains(scar.file())).toList()
-            : List.of();
-    mergeMayBeDue = true;
+    // A mend looks at the checkpoint, which may still name a segment that has been rewritten.
+    if (contents.files().containsAll(found.stream().map(Scar::file).toList())) {
+      scarsAsOfMillis = asOfMillis;
+      scars = damaged ? found : List.of();
+      mergeMayBeDue = true;
+    }
   }
 
   /** Whether the first pass over its files is over. */
@@ -215,9 +217,7 @@ final class Upkeep {
   }
 
   private void merge() {
-    Rewrite merge =
-        contents.dueMerge(
-            shop.sizes.largestSegmentBytes(), shop::isOld, scars.stream().map(Scar::file).toList());
+    Rewrite merge = contents.dueMerge(shop.sizes.largestSegmentBytes(), shop::isOld, scars);
     if (merge == null) {
       mergeMayBeDue = false;
       return;
@@ -267,6 +267,14 @@ final class Upkeep {
     contents.replace(rewrite);
     shelf.hold(contents.files());
     mergeMayBeDue = true;
+    rewrite.scar().ifPresent(this::inherit);
+  }
+
+  /** The old scar stays until the next mend, since the checkpoint still names its segment. */
+  private void inherit(Scar scar) {
+    scars = Stream.concat(scars.stream(), Stream.of(scar)).toList();
+    damaged = true;
+    passClears = false;
   }
 
   /** Reads one chunk, so that damage is met while other copies are still sound. */

@@ -1,5 +1,6 @@
 package org.nearwatch.store;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,7 +19,8 @@ import org.nearwatch.core.plan.Extent;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Renewal;
-import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.core.record.SubscribeFacts;
+import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
 import org.nearwatch.storage.Pins;
 import org.nearwatch.storage.Stored;
@@ -194,29 +197,6 @@ class LastingDamageTest {
   }
 
   @Test
-  @KnownBug(
-      value = "an unreadable post is known only by its id's hash, which has no key",
-      failsWith = "[posts that a withdrawal of the other id takes]")
-  void oneIsNotTakenForAnotherWhoseIdHasTheSameHash() throws IOException {
-    // A published collision of FNV-1a.
-    byte[] body = new WireWriter().u8(Records.BODY_HAS_ID).string("8yn0iYCKYHlIj4-BwPqk").toBytes();
-    byte[] other = "GReLUrM4wMqfg9yzV3KQ".getBytes(UTF_8);
-    SimDisk disk = new SimDisk();
-    try (ShardDraft draft = new ShardDraft(0, disk, new StoreSizes(1 << 20, 1 << 20, 0), 0)) {
-      draft.add(1, Records.post(0, 0, "red".getBytes(UTF_8), Arrays.copyOf(body, 600)));
-      draft.save(1, 0);
-      disk.flipBit(draft.contents().files().getLast().name(), 0, 0);
-    }
-    Contents contents =
-        Contents.open(0, ShardCheckpoint.load(0, disk, Shelf.checkpointName(0)).image(), disk);
-    contents.standInFor(position -> position == 1);
-
-    assertThat(contents.lookUpToEdit(other))
-        .as("posts that a withdrawal of the other id takes")
-        .isEmpty();
-  }
-
-  @Test
   void aSpareThatLacksTheSameRecordsIsDeleted() {
     damageTheOnlyCopy();
     int readable = readablePosts();
@@ -322,19 +302,47 @@ class LastingDamageTest {
   }
 
   @Test
+  void theRemovedPostsBesideThemAreErased() throws IOException {
+    SimDisk old = damageTheOnlyCopy();
+    addSecondNode();
+
+    assertErasedOnceRemoved(readablePositions());
+
+    rig.awaitProblem("no node can read the records at positions");
+    rig.awaitWhole();
+    rig.restartOn("s0", old);
+    rig.await("every post", () -> readablePosts() == rig.truth.live.size());
+  }
+
+  @Test
   @KnownBug(
-      value = "a segment that lacks a record cannot be written anew, so nothing leaves it",
-      failsWith = "[segments with removed posts]")
-  void theRemovedPostsBesideThemAreErased() {
+      value = "only the index says what an unreadable post may match, so it cannot be made anew",
+      failsWith = "[removed posts in the files]")
+  void soTheyAreIfTheIndexIsDamagedToo() throws IOException {
     damageTheOnlyCopy();
-    List<String> before = rig.segments("s0");
+    List<Long> readable = readablePositions();
+    rig.damage("s0", 0, 0.9);
+
+    assertErasedOnceRemoved(readable);
+  }
+
+  private void assertErasedOnceRemoved(List<Long> posts) throws IOException {
+    List<String> ids = posts.stream().map(each -> rig.truth.live.get(each).id()).toList();
     rig.churn(3);
-    rig.remove(readablePositions());
+    rig.remove(posts.stream().filter(rig.truth.live::containsKey).toList());
     rig.world.runFor(2 * Rig.SMALL.keepRemovedMillis() + 10_000);
 
-    assertThat(rig.segments("s0"))
-        .as("segments with removed posts")
-        .doesNotContainAnyElementsOf(before);
+    StringBuilder files = new StringBuilder();
+    for (String store : rig.stores.keySet()) {
+      for (String name : rig.segments(store)) {
+        files.append(new String(rig.machine(store).disk().readAll(name), ISO_8859_1));
+      }
+    }
+    // An id follows its length.
+    assertThat(ids)
+        .filteredOn(id -> files.indexOf((char) id.length() + id) >= 0)
+        .as("removed posts in the files")
+        .isEmpty();
   }
 
   @Test
@@ -387,24 +395,67 @@ class LastingDamageTest {
   @KnownBug(
       value = "a group is rebuilt with all of its subscribes or not at all",
       failsWith = "[a page of the other subscribes]")
-  void aSubscribeThatNoNodeCanReadKeepsNoOtherFromBeingRebuilt() {
-    byte[] subscribe = Records.subscribe(0, 0, 1, "red".getBytes(UTF_8), new byte[600]);
-    rig.log.append(Collections.nCopies(40, new Write(subscribe, null)));
+  void aSubscribeThatNoNodeCanReadKeepsNoOtherFromBeingRebuilt() throws IOException {
+    damageSomeSubscribes();
+
+    assertThat(listSubscribes()).as("a page of the other subscribes").isNotNull();
+  }
+
+  @Test
+  void aRestoreLeavesOutASubscribeThatNoNodeCanRead() throws IOException {
+    int subscribes = damageSomeSubscribes();
+    assertThat(listSubscribes()).isNull();
+    rig.awaitProblem("no node can read the records at positions");
+    SimNode machine = rig.world.node(new Address("backup", 1));
+    assertThat(backUpTo(machine)).doesNotContainNull();
+    SimDisk restored = machine.disk().copy();
+
+    new ShardSalvage(machine.disk(), 0).write(restored, rig.wallMillis());
+    rig.restartOn("s0", restored);
+    rig.awaitWhole();
+
+    assertThat(listSubscribes()).hasSizeBetween(subscribes - 2, subscribes - 1);
+  }
+
+  /** Gives how many the page had. */
+  private int damageSomeSubscribes() throws IOException {
+    byte[] subscribe =
+        Records.subscribe(
+            0, 0, 1, "red".getBytes(UTF_8), SubscribeFacts.plain(4, false, 1), new byte[600]);
+    assertThat(rig.log.append(Collections.nCopies(40, new Write(subscribe, null))))
+        .allMatch(Outcome::isInFeed);
     rig.trimPast(rig.committed);
     rig.world.runFor(5000);
-    rig.damage("s0", 0, 0.3);
+    List<Stored> page = listSubscribes();
+    SimDisk disk = rig.machine("s0").disk();
+    assertThat(page).hasSizeGreaterThan(2);
+    String head = new String(page.getFirst().record(), 0, 25, ISO_8859_1);
+    for (String name : rig.segments("s0")) {
+      int at = new String(disk.readAll(name), ISO_8859_1).indexOf(head);
+      for (int bit = 0; at >= 0 && ShardDraft.owns(0, name) && bit < 4; bit++) {
+        disk.flipBit(name, at + 300, bit);
+      }
+    }
+    return page.size();
+  }
+
+  /** Those of the first shard, or null if it refuses a page. */
+  private List<Stored> listSubscribes() {
     var all = new Extent.Range(Integer.MIN_VALUE, Integer.MAX_VALUE);
-
-    Rig.Heard<Pins> heard =
-        rig.call(
-            reply ->
-                rig.client.pins(
-                    0,
-                    new Extent(0, all, all, new Extent.Range(0, Integer.MAX_VALUE)),
-                    Pins.Cursor.START,
-                    reply));
-
-    assertThat(heard.answer).as("a page of the other subscribes").isNotNull();
+    List<Stored> subscribes = new ArrayList<>();
+    var lanes =
+        rig.plan().groups().values().stream()
+            .flatMap(group -> Extent.of(rig.plan(), group).stream())
+            .map(Extent::lane);
+    for (int lane : lanes.distinct().toList()) {
+      var extent = new Extent(lane, all, all, new Extent.Range(0, rig.committed));
+      Rig.Heard<Pins> page = rig.call(to -> rig.client.pins(0, extent, Pins.Cursor.START, to));
+      if (page.answer == null) {
+        return null;
+      }
+      subscribes.addAll(page.answer.subscribes());
+    }
+    return subscribes;
   }
 
   @Test
@@ -420,19 +471,21 @@ class LastingDamageTest {
   }
 
   @Test
-  @KnownBug(
-      value = "only a renewal's record says which post it is of",
-      failsWith = "[posts that are due]")
   void soDoesOneWhoseRenewalNoNodeCanRead() throws IOException {
     SimDisk disk = shardWithUnreadableRenewals();
     Contents contents =
         Contents.open(0, ShardCheckpoint.load(0, disk, Shelf.checkpointName(0)).image(), disk);
-    contents.standInFor(position -> position > 40);
 
     List<Stored> expired = new ArrayList<>();
     contents.visitExpired(2000, expired::add);
 
-    assertThat(expired).as("posts that are due").hasSize(40);
+    assertThat(expired)
+        .map(Stored::position)
+        .as("posts that are due")
+        .containsExactlyInAnyOrderElementsOf(LongStream.rangeClosed(1, 40).boxed().toList());
+    assertThat(contents.sweptThrough(5000))
+        .as("the time before their renewed expiry")
+        .isEqualTo(1999);
   }
 
   private SimDisk shardWithUnreadableRenewals() throws IOException {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.io.Address;
@@ -84,6 +85,10 @@ class ShardBackupTest {
   /** Its plan may say otherwise, if the log has lost its finalize. */
   @Test
   void aShardWithARenewalKeepsOutAReleaseThatKnowsNone() throws IOException {
+    Rig rig = new Rig(1, old -> old.machine("s0").install(2, Assertions::fail), "a");
+    rig.awaitWhole();
+    rig.churn(300);
+    rig.trimPast(rig.end);
     long post = rig.truth.anyLive();
     byte[] id = rig.truth.live.get(post).id().getBytes(StandardCharsets.UTF_8);
     int shard = Sharding.ofPost(id, post, Rig.SHARDS);
@@ -109,6 +114,21 @@ class ShardBackupTest {
     assertThat(marks).containsExactly(2);
     assertThat(other.disk().readAll(outcomes.getLast().files().getLast()))
         .containsSequence(new Format("nearwatch-segment", 2).write(new WireWriter()).toBytes());
+  }
+
+  @Test
+  void soDoesOneWithDigestsOfIds() {
+    List<Integer> marks = new ArrayList<>();
+    Env env = rig.world.node(new Address("other", 1)).boot();
+    var marking =
+        new ShardBackup(
+            new Env(env.loop(), env.network(), env.disk(), new FormatLevel(3, 2, marks::add)));
+    rig.world.runFor(100);
+
+    marking.take(rig.plan(), 0, rig.machine("s0").address(), 0, outcomes::add);
+    rig.await("the shard", () -> outcomes.size() == 1);
+
+    assertThat(marks).containsExactly(3);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package org.nearwatch.store.index;
 
 import java.io.IOException;
+import java.util.BitSet;
 import org.nearwatch.core.io.DiskFile;
 import org.nearwatch.core.wire.WireWriter;
 
@@ -15,6 +16,7 @@ final class BlockWriter {
   private final long salt;
   private final WireWriter content = new WireWriter();
   private final WireWriter chunk = new WireWriter();
+  private final BitSet spoilt = new BitSet();
   private long written;
 
   BlockWriter(DiskFile file, long salt) {
@@ -34,6 +36,13 @@ final class BlockWriter {
     return content;
   }
 
+  /** Fills this block with zeros, and adds one that does not match its checksum. */
+  void addBadBlock() throws IOException {
+    int zeros = Math.floorMod(-length(), SegmentFile.BLOCK_BYTES) + SegmentFile.BLOCK_BYTES;
+    next().raw(new byte[zeros], 0, zeros);
+    spoilt.set(Math.toIntExact(length() >> SegmentFile.BLOCK_BITS) - 1);
+  }
+
   /** Makes the file's bytes durable. */
   void finish() throws IOException {
     flush(content.size());
@@ -45,7 +54,9 @@ final class BlockWriter {
     for (int at = 0; at < bytes; ) {
       int size = Math.min(SegmentFile.BLOCK_BYTES, bytes - at);
       long block = written >> SegmentFile.BLOCK_BITS;
-      chunk.raw(data, at, size).i32(SegmentFile.checksum(salt, block, data, at, size));
+      int checksum = SegmentFile.checksum(salt, block, data, at, size);
+      // Three bits are wrong, which no BitCorrection takes for one.
+      chunk.raw(data, at, size).i32(spoilt.get((int) block) ? checksum ^ 7 : checksum);
       at += size;
       written += size;
       if (at == bytes || written % CHUNK_BYTES == 0) {

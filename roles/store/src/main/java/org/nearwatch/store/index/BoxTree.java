@@ -57,6 +57,14 @@ final class BoxTree {
     noteLatest(leafOf(doc), position);
   }
 
+  /** The same for a doc that is anywhere in a leaf of another tree. */
+  void add(int doc, BoxTree other, int leaf, long position) {
+    for (int axis = 0; axis < 3; axis++) {
+      widen(leafOf(doc), axis, other.edge(leaf, 2 * axis), other.edge(leaf, 2 * axis + 1));
+    }
+    noteLatest(leafOf(doc), position);
+  }
+
   private void widen(int node, int axis, float least, float greatest) {
     boolean isFirst = latest(node) == 0;
     setEdge(node, 2 * axis, isFirst ? least : Math.min(edge(node, 2 * axis), least));

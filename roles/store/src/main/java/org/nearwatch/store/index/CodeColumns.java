@@ -3,6 +3,7 @@ package org.nearwatch.store.index;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.record.AttributeCodes;
 import org.nearwatch.core.record.AttributeCodes.Condition;
 import org.nearwatch.core.wire.WireReader;
 
@@ -71,6 +72,24 @@ final class CodeColumns {
           && entry(in, at).readLong() == key(name, doc)
           && condition.admits(in.readInt());
     };
+  }
+
+  /** Gives what it has of one doc's attributes. */
+  void forEachCode(int doc, BlockInput in, AttributeCodes.Visitor visitor) throws IOException {
+    for (int number = 0; number < common.size(); number++) {
+      int code = in.at(column(number) + (long) Integer.BYTES * doc).readInt();
+      if (code != AttributeCodes.ABSENT) {
+        visitor.visit(common.get(number), code);
+      }
+    }
+    for (int from = 0; from < entries; ) {
+      int name = (int) (entry(in, from).readLong() >> Integer.SIZE);
+      int at = find(in, key(name, doc), from, entries);
+      if (at < entries && entry(in, at).readLong() == key(name, doc)) {
+        visitor.visit(name, in.readInt());
+      }
+      from = find(in, key(name, size), at, entries);
+    }
   }
 
   private long column(int number) {

@@ -18,14 +18,13 @@ final class ColumnWriter {
   private final IntArrayList docs = new IntArrayList();
   private final IntArrayList codes = new IntArrayList();
 
-  void add(int doc, byte[] post) {
-    AttributeCodes.forEach(
-        post,
-        (name, code) -> {
-          names.add(name);
-          docs.add(doc);
-          codes.add(code);
-        });
+  /** What takes the codes of one doc. */
+  AttributeCodes.Visitor of(int doc) {
+    return (name, code) -> {
+      names.add(name);
+      docs.add(doc);
+      codes.add(code);
+    };
   }
 
   void finish(int size, BlockWriter out, WireWriter footer) throws IOException {

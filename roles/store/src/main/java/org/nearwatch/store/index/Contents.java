@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ import org.nearwatch.core.record.StandIn;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Terms;
+import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.storage.Pins;
 import org.nearwatch.storage.Stored;
 
@@ -58,6 +60,7 @@ public final class Contents {
   private Losses losses = Losses.NONE;
   private Consumer<IOException> onDamage = _ -> {};
   private LongPredicate isScarred = _ -> false;
+  private IntSupplier formatLevel = FormatLevel.ofThisRelease()::newest;
 
   private Contents(int shard, Image image) {
     this.shard = shard;
@@ -138,7 +141,16 @@ public final class Contents {
 
   /** The format level that a release must know to read them. */
   public int level() {
-    return IndexSegment.level(runs.stream().anyMatch(run -> run.hasRenewals));
+    return IndexSegment.level(
+        runs.stream().anyMatch(run -> run.hasRenewals),
+        segments(runs).stream().anyMatch(IndexSegment::hasIdDigests));
+  }
+
+  /**
+   * Sets the format level of the segments that are begun from now on. At first it is the newest.
+   */
+  public void writeAt(IntSupplier level) {
+    formatLevel = level;
   }
 
   /** Adds a post or a subscribe, which is later than all so far. */
@@ -147,16 +159,37 @@ public final class Contents {
         Records.kind(record, 0) == Records.POST
             ? Records.id(record, 0, record.length)
             : new byte[0];
-    if (id.length > 0) {
-      superseded.addAll(positionsOf(id));
+    for (Doc older : id.length == 0 ? List.<Doc>of() : postsWithHashOf(id)) {
+      if (supersedes(id, older)) {
+        superseded.add(older.position());
+      }
     }
     addBeside(position, record);
   }
 
-  /** Of the live posts that have an id. One whose record is damaged is known by its id's hash. */
-  private LongList positionsOf(byte[] id) throws IOException {
+  /**
+   * The feed must go on even if nothing tells whose a damaged post is. After the first level, the
+   * feed itself removes the older post with an id that its sender chose.
+   */
+  private boolean supersedes(byte[] id, Doc older) {
+    try {
+      return older.run.hasId(older.number, id, onDamage);
+    } catch (IOException e) {
+      onDamage.accept(e);
+      return formatLevel.getAsInt() == FormatLevel.FIRST;
+    }
+  }
+
+  private record Doc(Run run, int number) {
+    long position() throws IOException {
+      return run.position(number);
+    }
+  }
+
+  /** Those that are live. */
+  private List<Doc> postsWithHashOf(byte[] id) throws IOException {
     long hash = Key.hash(id);
-    LongList found = new LongArrayList();
+    List<Doc> found = new ArrayList<>();
     for (Run run : runs) {
       run.visit(
           Key.ID,
@@ -164,14 +197,22 @@ public final class Contents {
           0,
           hash,
           (_, doc) -> {
-            if (run.states.isLive(doc)) {
-              byte[] record = recordIfSound(run, doc);
-              if (record == null || Arrays.equals(Records.id(record, 0, record.length), id)) {
-                found.add(run.position(doc));
-              }
+            if (run.states.isLive(doc) && run.kind(doc) == Records.POST) {
+              found.add(new Doc(run, doc));
             }
             return true;
           });
+    }
+    return found;
+  }
+
+  /** The live posts that have an id, oldest first. It throws unless it is sure of each. */
+  private List<Doc> postsWith(byte[] id) throws IOException {
+    List<Doc> found = new ArrayList<>();
+    for (Doc post : postsWithHashOf(id)) {
+      if (post.run.hasId(post.number, id, onDamage)) {
+        found.add(post);
+      }
     }
     return found;
   }
@@ -297,12 +338,9 @@ public final class Contents {
 
   /** The live posts that have an id, oldest first, with their expiries as renewed. */
   public List<Stored> lookUp(byte[] id) throws IOException {
-    long hash = Key.hash(id);
     List<Stored> found = new ArrayList<>();
-    var _ = visit(Key.ID, hash, 0, hash, found::add);
-    found.removeIf(post -> !Arrays.equals(Records.id(post.record(), 0, post.record().length), id));
-    for (int i = 0; i < found.size(); i++) {
-      found.set(i, renewals.applyTo(found.get(i)));
+    for (Doc post : postsWith(id)) {
+      found.add(renewals.applyTo(new Stored(post.position(), post.run.record(post.number))));
     }
     return found;
   }
@@ -312,7 +350,10 @@ public final class Contents {
     try {
       return lookUp(id);
     } catch (IOException e) {
-      LongList live = positionsOf(id);
+      LongList live = new LongArrayList();
+      for (Doc post : postsWith(id)) {
+        live.add(post.position());
+      }
       for (long post : live) {
         Renewals.Found renewal = renewals.of(post);
         if (isScarred.test(post) || (renewal != null && isScarred.test(renewal.position()))) {
@@ -361,12 +402,10 @@ public final class Contents {
       return null;
     }
     byte[] record = recordIfSound(run, doc);
-    if (record == null) {
-      return run.kind(doc) == Records.POST ? standInAt(run.position(doc)) : null;
+    if (run.kind(doc) == Records.NOTE) {
+      return postIfSound(record == null ? renewals.postByKey(run, doc) : Renewal.post(record, 0));
     }
-    return run.kind(doc) == Records.POST
-        ? new Stored(run.position(doc), record)
-        : postIfSound(Renewal.post(record, 0));
+    return record == null ? standInAt(run.position(doc)) : new Stored(run.position(doc), record);
   }
 
   private @Nullable Stored postIfSound(long position) throws IOException {
@@ -453,11 +492,11 @@ public final class Contents {
     private final long subscribesThen = subscribes;
     private final long digestThen = digest;
     private final long[] supersededThen = superseded.toLongArray();
-    private final Rewrite segments = new Rewrite(List.copyOf(segments(runs)));
+    private final Rewrite segments = rewriteOf(List.copyOf(segments(runs)));
     private final Rewrite tails;
 
     private Snapshot() {
-      tails = new Rewrite(runs.subList(segments.runs.size(), runs.size() - 1));
+      tails = rewriteOf(runs.subList(segments.runs.size(), runs.size() - 1));
     }
 
     /** What makes a segment of the tails. */
@@ -478,6 +517,10 @@ public final class Contents {
     }
   }
 
+  private Rewrite rewriteOf(List<Run> sound) {
+    return new Rewrite(sound, formatLevel.getAsInt(), null);
+  }
+
   /** Ends the tail, and begins another. If the snapshot fails, the next one has that tail too. */
   public Snapshot snapshot() {
     if (tail.size() > 0) {
@@ -496,22 +539,24 @@ public final class Contents {
     return dueMerge(largestBytes, isOld, List.of());
   }
 
-  /** The same, of those that leave some segments alone. */
-  public @Nullable Rewrite dueMerge(
-      long largestBytes, LongPredicate isOld, List<SegmentFile> spared) {
+  /** The same where some segments have scars. Those are only ever rewritten alone. */
+  public @Nullable Rewrite dueMerge(long largestBytes, LongPredicate isOld, List<Scar> scars) {
+    int level = formatLevel.getAsInt();
     List<IndexSegment> segments = segments(runs);
     double[] weights = new double[segments.size()];
     for (int i = 0; i < weights.length; i++) {
       IndexSegment segment = segments.get(i);
+      Scar scar =
+          scars.stream().filter(each -> each.file().equals(segment.file)).findAny().orElse(null);
       double share = 1 - (double) segment.states.gone() / segment.size();
-      if (spared.contains(segment.file)) {
-        weights[i] = Double.POSITIVE_INFINITY;
-        continue;
+      boolean isDue =
+          share <= WORTH_KEEPING
+              || (share < 1 && isOld.test(segment.writtenAtMillis))
+              || (level >= IdDigests.LEVEL && !segment.hasIdDigests());
+      if (isDue && (scar == null || scar.allowsRewrite(level))) {
+        return new Rewrite(runs.subList(i, i + 1), level, scar);
       }
-      if (share <= WORTH_KEEPING || (share < 1 && isOld.test(segment.writtenAtMillis))) {
-        return new Rewrite(runs.subList(i, i + 1));
-      }
-      weights[i] = share * segment.file.length();
+      weights[i] = scar == null ? share * segment.file.length() : Double.POSITIVE_INFINITY;
     }
     for (int from = 0; from < weights.length; from++) {
       int end = from;
@@ -523,7 +568,7 @@ public final class Contents {
         end = sum >= (2 * sum > largestBytes ? LAST_GROWTH : GROWTH) * heaviest ? i + 1 : end;
       }
       if (end > from) {
-        return new Rewrite(runs.subList(from, end));
+        return rewriteOf(runs.subList(from, end));
       }
     }
     return null;

@@ -2,9 +2,12 @@ package org.nearwatch.store.index;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.DiskFile;
 import org.nearwatch.core.record.Records;
@@ -22,10 +25,11 @@ import org.nearwatch.storage.Stored;
  *   each doc, a <em>row</em>:  offset of the record:4  lat:4  lon:4  position:8
  *   where the records end:4
  *   for each {@link Key}, a {@link KeyTable} of the docs that have one, by key and position
+ *   [the {@link IdDigests}]
  *   the {@link TermPostings}
  *   the {@link CodeColumns}
  *   format  time  docs  first and last position  offset of rows  tables  words  columns  boxes  ids
- *       which docs are subscribes  [which are renewals, if any is]
+ *       which docs are subscribes  [which are renewals  [digests]]
  *   the length of that last line:4
  * </pre>
  */
@@ -33,14 +37,15 @@ final class IndexSegment extends Run {
   /** A release that knows no renewals would let their posts expire early. */
   static final int RENEWALS_LEVEL = 2;
 
-  /** Its version goes by its docs, since a store outlives a finalize that the log loses. */
-  static final Format FORMAT = new Format("nearwatch-segment", 1).raisedAt(RENEWALS_LEVEL);
+  /** Its version goes by what it has, since a store outlives a finalize that the log loses. */
+  static final Format FORMAT =
+      new Format("nearwatch-segment", 1).raisedAt(RENEWALS_LEVEL).raisedAt(IdDigests.LEVEL);
 
   static final int ROW_BYTES = 20;
   static final int PLACE = 4;
   static final int POSITION = 12;
 
-  /** Damaged rows lie together, so one pass over the table of positions serves so many. */
+  /** Damaged docs lie together, so one pass over a table serves so many. */
   private static final int DOCS_A_RESCUE = 4096;
 
   final SegmentFile file;
@@ -68,8 +73,12 @@ final class IndexSegment extends Run {
   private final BitSet subscribes;
   private final BitSet renewals;
 
-  /** The positions round damaged rows, as their table has them, by the first doc of each array. */
-  private final Map<Integer, long[]> rescued = new HashMap<>();
+  private final @Nullable IdDigests idDigests;
+
+  private record Rescue(Key key, int firstDoc) {}
+
+  /** The keys round damaged docs, as their tables have them. */
+  private final Map<Rescue, long[]> rescued = new HashMap<>();
 
   /**
    * So many of the first entries in the table of expiries are known to be of removed or renewed
@@ -98,13 +107,48 @@ final class IndexSegment extends Run {
     boxes = BoxTree.read(size, footer);
     ids = new IdFilter(footer.longs());
     subscribes = BitSet.valueOf(footer.longs());
-    hasRenewals = footer.hasMore();
-    renewals = hasRenewals ? BitSet.valueOf(footer.longs()) : new BitSet();
+    renewals = footer.hasMore() ? BitSet.valueOf(footer.longs()) : new BitSet();
+    hasRenewals = !renewals.isEmpty();
+    idDigests = footer.hasMore() ? new IdDigests(footer.varlong()) : null;
     states = States.allLive(size);
   }
 
-  static int level(boolean hasRenewals) {
-    return hasRenewals ? RENEWALS_LEVEL : FormatLevel.FIRST;
+  static int level(boolean hasRenewals, boolean hasIdDigests) {
+    return hasIdDigests ? IdDigests.LEVEL : hasRenewals ? RENEWALS_LEVEL : FormatLevel.FIRST;
+  }
+
+  boolean hasIdDigests() {
+    return idDigests != null;
+  }
+
+  /** That of a post, if it is known. */
+  byte @Nullable [] idDigest(int doc) throws IOException {
+    int others = subscribes.get(0, doc).cardinality() + renewals.get(0, doc).cardinality();
+    return idDigests == null ? null : idDigests.read(in, doc - others);
+  }
+
+  @Override
+  boolean hasId(int doc, byte[] id, Consumer<IOException> onDamage) throws IOException {
+    try {
+      return super.hasId(doc, id, onDamage);
+    } catch (IOException e) {
+      onDamage.accept(e);
+      byte[] digest = idDigest(doc);
+      if (digest == null) {
+        throw e;
+      }
+      return Arrays.equals(digest, IdDigests.of(id));
+    }
+  }
+
+  @Override
+  long key(Key key, int doc) {
+    int first = doc - doc % DOCS_A_RESCUE;
+    KeyTable table = tables[key.ordinal()];
+    long[] keys =
+        rescued.computeIfAbsent(
+            new Rescue(key, first), _ -> table.keysOf(in, first, DOCS_A_RESCUE));
+    return keys[doc - first];
   }
 
   /** It blocks. All its docs are live at first. */
@@ -158,10 +202,7 @@ final class IndexSegment extends Run {
     try {
       return row(in, doc, POSITION).readLong();
     } catch (DamageException e) {
-      int first = doc - doc % DOCS_A_RESCUE;
-      KeyTable table = tables[Key.POSITION.ordinal()];
-      long position =
-          rescued.computeIfAbsent(first, _ -> table.keysOf(in, first, DOCS_A_RESCUE))[doc - first];
+      long position = key(Key.POSITION, doc);
       if (position == 0) {
         throw e;
       }

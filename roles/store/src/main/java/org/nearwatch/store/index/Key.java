@@ -54,6 +54,18 @@ enum Key {
     return Terms.mix(position) & ~1L;
   }
 
+  /** The two numbers that have this {@link #hash(long)}. */
+  static long[] positionsWith(long hash) {
+    return new long[] {unmix(hash), unmix(hash | 1)};
+  }
+
+  /** Undoes each step of {@link Terms#mix}, by the inverses of its factors. */
+  private static long unmix(long mixed) {
+    long bits = (mixed ^ (mixed >>> 31) ^ (mixed >>> 62)) * 0x319642b2d24d8ec3L;
+    bits = (bits ^ (bits >>> 27) ^ (bits >>> 54)) * 0x96de1b173f119089L;
+    return bits ^ (bits >>> 30) ^ (bits >>> 60);
+  }
+
   /** It is never {@link #NONE}. */
   static long hash(byte[] name) {
     return Records.idHash(name) & ~1L;

@@ -146,9 +146,11 @@ public final class Patch {
   }
 
   /** Makes a segment of its first docs, in about so much heap, and lets go of them. It blocks. */
-  public Image.Part writeSome(Disk disk, String name, long salt, long wallMillis, long heapBytes)
+  public Image.Part writeSome(
+      Disk disk, String name, long salt, long wallMillis, long heapBytes, int formatLevel)
       throws IOException {
     Contents some = Contents.empty(0);
+    some.writeAt(() -> formatLevel);
     do {
       long position = records.firstLongKey();
       some.addBeside(position, records.remove(position));

@@ -9,7 +9,6 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.DiskFile;
-import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.storage.Stored;
 
 /**
@@ -111,7 +110,7 @@ final class Remains implements Closeable {
       var _ = read(doc);
       return false;
     } catch (IOException e) {
-      return e.getCause() instanceof MalformedException;
+      return Hole.isSpoilt(e);
     }
   }
 

@@ -39,6 +39,19 @@ record Renewals(List<Run> runs) {
     return null;
   }
 
+  /** The live post of a renewal whose record cannot be read, or 0 if its key is damaged too. */
+  long postByKey(Run of, int renewal) throws IOException {
+    for (long post : Key.positionsWith(of.key(Key.ID, renewal))) {
+      for (Run run : runs) {
+        int doc = run.find(post);
+        if (doc >= 0 && run.states.isLive(doc) && run.kind(doc) == Records.POST) {
+          return post;
+        }
+      }
+    }
+    return 0;
+  }
+
   /** A post with the expiry that it has now. */
   Stored applyTo(Stored post) throws IOException {
     Found renewal = of(post.position());

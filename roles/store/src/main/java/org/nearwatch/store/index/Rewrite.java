@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -35,9 +36,21 @@ public final class Rewrite {
   /** The segment's, as they were when it began. */
   States carried = States.allLive(0);
 
-  Rewrite(List<Run> runs) {
+  private final int formatLevel;
+
+  /** That of its only run, and once it is written that of the segment, if that has a hole. */
+  private @Nullable Scar scar;
+
+  Rewrite(List<Run> runs, int formatLevel, @Nullable Scar scar) {
     this.runs = List.copyOf(runs);
+    this.formatLevel = formatLevel;
+    this.scar = scar;
     states = runs.stream().map(run -> run.states.copy()).toList();
+  }
+
+  /** What the written segment still lacks. */
+  public Optional<Scar> scar() {
+    return Optional.ofNullable(scar).filter(left -> segment != null && !left.blocks().isEmpty());
   }
 
   /** The files that it reads. */
@@ -71,8 +84,12 @@ public final class Rewrite {
         numbers.add(new int[run.size()]);
       }
       BlockWriter out = new BlockWriter(file, salt);
-      SegmentWriter writer = new SegmentWriter(out, size);
-      copyDocs(passes.stream().map(Run.Pass::docs).toList(), writer);
+      SegmentWriter writer = new SegmentWriter(out, size, formatLevel);
+      if (scar == null) {
+        copyDocs(passes.stream().map(Run.Pass::docs).toList(), writer);
+      } else {
+        copyDocsAround(scar, disk, writer);
+      }
       writer.finish(
           wallMillis,
           key ->
@@ -84,7 +101,9 @@ public final class Rewrite {
         pass.close();
       }
     }
-    segment = IndexSegment.open(disk, new SegmentFile(name, salt, length));
+    SegmentFile written = new SegmentFile(name, salt, length);
+    scar = scar == null ? null : Scar.of(written, scar.positions(), disk);
+    segment = IndexSegment.open(disk, written);
   }
 
   private int kept(int run) {
@@ -93,16 +112,44 @@ public final class Rewrite {
 
   private void copyDocs(List<Run.Docs> parts, SegmentWriter writer) throws IOException {
     for (Sorted.Merged all = new Sorted.Merged(parts); all.next(); ) {
-      States old = states.get(all.run);
-      int number = LEFT_OUT;
-      if (!old.isGone(all.doc)) {
-        Run.Docs from = parts.get(all.run);
-        int doc = writer.add(from.position, from.record);
-        carried.take(doc, old, all.doc);
-        number = old.isLive(all.doc) ? doc : ~doc;
-      }
-      numbers.get(all.run)[all.doc] = number;
+      Run.Docs from = parts.get(all.run);
+      boolean isGone = states.get(all.run).isGone(all.doc);
+      number(all.run, all.doc, isGone ? LEFT_OUT : writer.add(from.position, from.record));
     }
+  }
+
+  /** Only a record that every node was asked for, or one that has been removed, becomes a hole. */
+  private void copyDocsAround(Scar known, Disk disk, SegmentWriter writer) throws IOException {
+    IndexSegment own = IndexSegment.open(disk, known.file());
+    own.grafts = Contents.segments(runs).getFirst().grafts;
+    States old = states.getFirst();
+    try {
+      for (int doc = 0; doc < own.size(); doc++) {
+        if (old.isGone(doc)) {
+          number(0, doc, LEFT_OUT);
+          continue;
+        }
+        long position = own.position(doc);
+        try {
+          number(0, doc, writer.add(position, own.record(doc)));
+        } catch (DamageException e) {
+          if (!Hole.isSpoilt(e) || (old.isLive(doc) && !known.positions().has(position))) {
+            throw e;
+          }
+          number(0, doc, writer.add(position, Hole.at(own, doc)));
+        }
+      }
+    } finally {
+      own.close();
+    }
+  }
+
+  private void number(int run, int oldDoc, int doc) {
+    States old = states.get(run);
+    if (doc != LEFT_OUT) {
+      carried.take(doc, old, oldDoc);
+    }
+    numbers.get(run)[oldDoc] = doc == LEFT_OUT || old.isLive(oldDoc) ? doc : ~doc;
   }
 
   private static Sorted table(Run.Pass pass, States states, Key key) {

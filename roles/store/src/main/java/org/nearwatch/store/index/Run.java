@@ -2,6 +2,8 @@ package org.nearwatch.store.index;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.function.Consumer;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.record.Records;
 
@@ -80,6 +82,19 @@ abstract sealed class Run permits Tail, IndexSegment {
   abstract byte[] record(int doc) throws IOException;
 
   abstract byte kind(int doc);
+
+  /** A doc's key as the index has it, or 0 if that is damaged. It may read a whole table. */
+  abstract long key(Key key, int doc);
+
+  /**
+   * Whether a post has an id. It throws if damage keeps it from being sure.
+   *
+   * @param onDamage hears of a record that it has done without
+   */
+  boolean hasId(int doc, byte[] id, Consumer<IOException> onDamage) throws IOException {
+    byte[] post = record(doc);
+    return Arrays.equals(Records.id(post, 0, post.length), id);
+  }
 
   /** The doc at a position, in whatever state, or -1. */
   abstract int find(long position) throws IOException;

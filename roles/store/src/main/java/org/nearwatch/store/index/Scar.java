@@ -8,28 +8,38 @@ import org.nearwatch.core.io.DiskFile;
 
 /**
  * Damage in a segment that nothing within reach can mend. The segment is passed on with it, since
- * the blocks' checksums keep it from being served anywhere.
+ * the blocks' checksums keep it from being served anywhere. A rewrite leaves {@link Hole}s.
  *
  * @param blocks those that are bad
  * @param positions of the live records that no node can read
  * @param reachesIndex whether a bad block has more than records and rows, and so may hide others
+ * @param mayPass whether the disk refused to read a bad block, which may be sound
  */
-public record Scar(SegmentFile file, BitSet blocks, Stretches positions, boolean reachesIndex) {
+public record Scar(
+    SegmentFile file, BitSet blocks, Stretches positions, boolean reachesIndex, boolean mayPass) {
   /** It blocks. */
   public static Scar of(SegmentFile file, Stretches positions, Disk disk) throws IOException {
     BitSet blocks = new BitSet();
+    boolean mayPass = false;
     try (DiskFile handle = disk.open(file.name())) {
       for (int block = 0; block < file.blocks(); block++) {
         try {
           var _ = file.read(handle, block, 1);
-        } catch (DamageException _) {
+        } catch (DamageException e) {
           blocks.set(block);
+          mayPass |= !Hole.isSpoilt(e);
         }
       }
     }
     IndexSegment segment = IndexSegment.open(disk, file);
     segment.close();
-    return new Scar(file, blocks, positions, blocks.length() > segment.firstBlockOfIndex());
+    boolean reachesIndex = blocks.length() > segment.firstBlockOfIndex();
+    return new Scar(file, blocks, positions, reachesIndex, mayPass);
+  }
+
+  /** Whether its segment can be written anew at a format level, with nothing given up. */
+  boolean allowsRewrite(int level) {
+    return level >= Hole.LEVEL && !reachesIndex && !mayPass;
   }
 
   /** Whether a read that failed was bound to, for this scar. */

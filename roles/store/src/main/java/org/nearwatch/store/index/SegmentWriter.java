@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LongSummaryStatistics;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.geo.Sphere;
+import org.nearwatch.core.record.AttributeCodes;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.wire.WireWriter;
 
@@ -21,6 +23,7 @@ final class SegmentWriter {
   private final BitSet renewals = new BitSet();
   private final ColumnWriter columns = new ColumnWriter();
   private final double[] vector = new double[3];
+  private final IdDigests.@Nullable Writer idDigests;
   private int docs;
 
   /** Gives a table's entries, with the docs' new numbers. */
@@ -28,7 +31,8 @@ final class SegmentWriter {
     Sorted of(Key key) throws IOException;
   }
 
-  SegmentWriter(BlockWriter out, int size) {
+  SegmentWriter(BlockWriter out, int size, int formatLevel) {
+    idDigests = formatLevel >= IdDigests.LEVEL ? new IdDigests.Writer() : null;
     this.out = out;
     this.size = size;
     offsets = new int[size];
@@ -39,31 +43,54 @@ final class SegmentWriter {
 
   /** Gives the doc's number. */
   int add(long position, byte[] record) throws IOException {
-    int latE7 = Records.latE7(record, 0);
-    int lonE7 = Records.lonE7(record, 0);
-    offsets[docs] = Math.toIntExact(out.length());
-    places[docs] = (long) lonE7 << Integer.SIZE | Integer.toUnsignedLong(latE7);
-    positions[docs] = position;
+    byte kind = Records.kind(record, 0);
+    addRow(position, kind, Records.latE7(record, 0), Records.lonE7(record, 0));
     out.next().raw(record, 0, record.length);
-    if (Records.kind(record, 0) == Records.SUBSCRIBE) {
-      subscribes.set(docs);
-    } else if (Records.kind(record, 0) == Records.NOTE) {
-      renewals.set(docs);
-    } else {
-      Sphere.unitVector(latE7, lonE7, vector, 0);
-      boxes.add(docs, vector, position);
-      columns.add(docs, record);
+    if (kind == Records.POST) {
+      AttributeCodes.forEach(record, columns.of(docs));
+      if (idDigests != null) {
+        idDigests.addId(Records.id(record, 0, record.length));
+      }
     }
     return docs++;
   }
 
+  /** The same for one that has no record. */
+  int add(long position, Hole hole) throws IOException {
+    IndexSegment old = hole.from();
+    byte kind = old.kind(hole.doc());
+    addRow(position, kind, hole.latE7(), hole.lonE7());
+    // By this much of each record, Remains can find the rows.
+    out.next().u8(kind).i32(hole.latE7()).i32(hole.lonE7());
+    out.addBadBlock();
+    if (kind == Records.POST) {
+      if (hole.latE7() == Hole.NOWHERE) {
+        boxes.add(docs, old.boxes, old.boxes.leafOf(hole.doc()), position);
+      }
+      old.columns.forEachCode(hole.doc(), old.cursor(), columns.of(docs));
+      Objects.requireNonNull(idDigests).add(old.idDigest(hole.doc()));
+    }
+    return docs++;
+  }
+
+  private void addRow(long position, byte kind, int latE7, int lonE7) {
+    offsets[docs] = Math.toIntExact(out.length());
+    places[docs] = (long) lonE7 << Integer.SIZE | Integer.toUnsignedLong(latE7);
+    positions[docs] = position;
+    if (kind == Records.SUBSCRIBE) {
+      subscribes.set(docs);
+    } else if (kind == Records.NOTE) {
+      renewals.set(docs);
+    } else if (latE7 != Hole.NOWHERE) {
+      Sphere.unitVector(latE7, lonE7, vector, 0);
+      boxes.add(docs, vector, position);
+    }
+  }
+
   void finish(long wallMillis, Tables tables, Sorted postings) throws IOException {
     LongSummaryStatistics range = Arrays.stream(positions).summaryStatistics();
-    WireWriter footer =
-        IndexSegment.FORMAT
-            .at(IndexSegment.level(!renewals.isEmpty()))
-            .write(new WireWriter())
-            .i64(wallMillis);
+    int level = IndexSegment.level(!renewals.isEmpty(), idDigests != null);
+    WireWriter footer = IndexSegment.FORMAT.at(level).write(new WireWriter()).i64(wallMillis);
     int rows = Math.toIntExact(out.length());
     footer.varint(size).varint(range.getMin()).varint(range.getMax()).varint(rows);
     for (int doc = 0; doc < size; doc++) {
@@ -74,15 +101,19 @@ final class SegmentWriter {
     for (Key key : Key.ALL) {
       writeTable(tables.of(key), key == Key.ID ? ids : null, footer);
     }
+    long digestsStart = idDigests == null ? 0 : idDigests.finish(out);
     TermPostings.write(postings, out, footer);
     columns.finish(size, out, footer);
     boxes.write(footer);
     footer.longs(ids.cells(), ids.cells().length);
     long[] kinds = subscribes.toLongArray();
     footer.longs(kinds, kinds.length);
-    if (!renewals.isEmpty()) {
+    if (level >= IndexSegment.RENEWALS_LEVEL) {
       kinds = renewals.toLongArray();
       footer.longs(kinds, kinds.length);
+    }
+    if (idDigests != null) {
+      footer.varint(digestsStart);
     }
     out.next().raw(footer.array(), 0, footer.size()).i32(footer.size());
     out.finish();

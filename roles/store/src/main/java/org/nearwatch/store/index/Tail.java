@@ -117,6 +117,11 @@ final class Tail extends Run {
   }
 
   @Override
+  long key(Key key, int doc) {
+    return keys(key).getLong(doc);
+  }
+
+  @Override
   int find(long position) {
     return Math.max(-1, Arrays.binarySearch(keys(Key.POSITION).elements(), 0, size(), position));
   }

@@ -229,6 +229,10 @@ final class Walk implements Run.Probe {
           graft == null ? segment.place(in, doc).readInt() : Records.latE7(graft.record(), 0);
       int lonE7 = graft == null ? in.readInt() : Records.lonE7(graft.record(), 0);
       long position = graft == null ? in.readLong() : graft.position();
+      if (latE7 == Hole.NOWHERE) {
+        // It fails, like any read of a hole.
+        var _ = segment.record(in, in, doc);
+      }
       double rank = position > search.after() ? search.rank(latE7, lonE7) : Double.NaN;
       boolean isLive = segment.states.isLive(doc);
       if (mayWait && !leads.isEmpty() && rank > leastRank(leads.firstLong())) {
