@@ -4,7 +4,7 @@
 
 **Cause.** A [scarred segment](bug-unreadable-record-stops-shard.md) was never written anew, and was fetched whole.
 
-**Fix.** From format level 3 such a segment is rewritten alone, by the usual rules, and each unreadable record becomes a `Hole`. Its keys and postings are renumbered like any other's, and its place, attribute codes and id's digest are copied from the old index.
+**Fix.** From format level 3 such a segment is rewritten alone, by the usual rules, and each unreadable record becomes a hole (`SpoiltDoc`). Its keys and postings are renumbered like any other's, and its place, attribute codes and id's digest are copied from the old index.
 If its row is bad too, its new box is widened to its old one, and a search that comes to it fails as before. Where its record would be, the file has a block with a wrong checksum, so mends, fetches, backups and restores see one more scar, and needed no change.
 
 | option | verdict |

@@ -110,7 +110,7 @@ final class Remains implements Closeable {
       var _ = read(doc);
       return false;
     } catch (IOException e) {
-      return Hole.isSpoilt(e);
+      return SpoiltDoc.isSpoilt(e);
     }
   }
 

@@ -133,10 +133,10 @@ public final class Rewrite {
         try {
           number(0, doc, writer.add(position, own.record(doc)));
         } catch (DamageException e) {
-          if (!Hole.isSpoilt(e) || (old.isLive(doc) && !known.positions().has(position))) {
+          if (!SpoiltDoc.isSpoilt(e) || (old.isLive(doc) && !known.positions().has(position))) {
             throw e;
           }
-          number(0, doc, writer.add(position, Hole.at(own, doc)));
+          number(0, doc, writer.add(position, SpoiltDoc.at(own, doc)));
         }
       }
     } finally {

@@ -8,7 +8,8 @@ import org.nearwatch.core.io.DiskFile;
 
 /**
  * Damage in a segment that nothing within reach can mend. The segment is passed on with it, since
- * the blocks' checksums keep it from being served anywhere. A rewrite leaves {@link Hole}s.
+ * the blocks' checksums keep it from being served anywhere. A rewrite leaves a hole for each {@link
+ * SpoiltDoc}.
  *
  * @param blocks those that are bad
  * @param positions of the live records that no node can read
@@ -27,7 +28,7 @@ public record Scar(
           var _ = file.read(handle, block, 1);
         } catch (DamageException e) {
           blocks.set(block);
-          mayPass |= !Hole.isSpoilt(e);
+          mayPass |= !SpoiltDoc.isSpoilt(e);
         }
       }
     }
@@ -39,7 +40,7 @@ public record Scar(
 
   /** Whether its segment can be written anew at a format level, with nothing given up. */
   boolean allowsRewrite(int level) {
-    return level >= Hole.LEVEL && !reachesIndex && !mayPass;
+    return level >= SpoiltDoc.LEVEL && !reachesIndex && !mayPass;
   }
 
   /** Whether a read that failed was bound to, for this scar. */

@@ -56,7 +56,7 @@ final class SegmentWriter {
   }
 
   /** The same for one that has no record. */
-  int add(long position, Hole hole) throws IOException {
+  int add(long position, SpoiltDoc hole) throws IOException {
     IndexSegment old = hole.from();
     byte kind = old.kind(hole.doc());
     addRow(position, kind, hole.latE7(), hole.lonE7());
@@ -64,7 +64,7 @@ final class SegmentWriter {
     out.next().u8(kind).i32(hole.latE7()).i32(hole.lonE7());
     out.addBadBlock();
     if (kind == Records.POST) {
-      if (hole.latE7() == Hole.NOWHERE) {
+      if (hole.latE7() == SpoiltDoc.NOWHERE) {
         boxes.add(docs, old.boxes, old.boxes.leafOf(hole.doc()), position);
       }
       old.columns.forEachCode(hole.doc(), old.cursor(), columns.of(docs));
@@ -81,7 +81,7 @@ final class SegmentWriter {
       subscribes.set(docs);
     } else if (kind == Records.NOTE) {
       renewals.set(docs);
-    } else if (latE7 != Hole.NOWHERE) {
+    } else if (latE7 != SpoiltDoc.NOWHERE) {
       Sphere.unitVector(latE7, lonE7, vector, 0);
       boxes.add(docs, vector, position);
     }

@@ -229,7 +229,7 @@ final class Walk implements Run.Probe {
           graft == null ? segment.place(in, doc).readInt() : Records.latE7(graft.record(), 0);
       int lonE7 = graft == null ? in.readInt() : Records.lonE7(graft.record(), 0);
       long position = graft == null ? in.readLong() : graft.position();
-      if (latE7 == Hole.NOWHERE) {
+      if (latE7 == SpoiltDoc.NOWHERE) {
         // It fails, like any read of a hole.
         var _ = segment.record(in, in, doc);
       }

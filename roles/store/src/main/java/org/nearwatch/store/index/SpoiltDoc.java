@@ -4,28 +4,29 @@ import java.io.IOException;
 import org.nearwatch.core.wire.MalformedException;
 
 /**
- * A doc whose record is spoilt, on its way into a new segment. There it has all that the index knew
- * of it, and a bad block in the place of its record. So whatever needs the record still fails, and
- * the new segment has a {@link Scar} like any other. See journal/bug-scar-stops-erasure.md.
+ * A doc whose record is spoilt, on its way into a new segment. There it is a <em>hole</em>, with
+ * all that the index knew of it, and a bad block in the place of its record. So whatever needs the
+ * record still fails, and the new segment has a {@link Scar} like any other. See
+ * journal/bug-scar-stops-erasure.md.
  *
  * @param from open for the thread that writes
  * @param latE7 is {@link #NOWHERE} if its row is spoilt too
  */
-record Hole(IndexSegment from, int doc, int latE7, int lonE7) {
+record SpoiltDoc(IndexSegment from, int doc, int latE7, int lonE7) {
   static final int LEVEL = 3;
 
   /** In a row, a latitude that says that only the doc's box tells where it is. */
   static final int NOWHERE = Integer.MIN_VALUE;
 
-  static Hole at(IndexSegment from, int doc) throws IOException {
+  static SpoiltDoc at(IndexSegment from, int doc) throws IOException {
     try {
       BlockInput row = from.place(from.cursor(), doc);
-      return new Hole(from, doc, row.readInt(), row.readInt());
+      return new SpoiltDoc(from, doc, row.readInt(), row.readInt());
     } catch (DamageException e) {
       if (!isSpoilt(e)) {
         throw e;
       }
-      return new Hole(from, doc, NOWHERE, 0);
+      return new SpoiltDoc(from, doc, NOWHERE, 0);
     }
   }
 
