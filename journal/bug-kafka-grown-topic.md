@@ -1,6 +1,6 @@
 # A replay of a topic that has got more partitions brings listings back
 
-**Found by** a tester of the sink. It is partly open.
+**Found by** a tester of the sink.
 
 **How it showed.** 200 listings went to a topic of three partitions. It was grown to five, and all were withdrawn. After a rewind, about half were live again.
 
@@ -49,3 +49,9 @@ A sampled key that one task meets in a second partition now fails it as well, wh
 **Left.** A topic that grew before anybody read it, whose keys do not show that (`aTopicThatGrewBeforeItWasFirstReadBringsNothingBack`). After compaction it equals a sound topic, as said above. Before, only a reader of all partitions could tell.
 
 **A tester of that fix** grew a topic before a finalize, when the cluster keeps no count. A task that had only added partitions found no note, and wrote 56 tombstones ahead of the others' backlog. Such a task now goes by the note of partition 0 (`aTaskWithOnlyAnAddedPartitionGoesByTheFirstOnesCount`), in the same call.
+
+## The count is declared
+
+What was left cannot be inferred, so the sink no longer tries. `nearwatch.partitions` must be the count that the topic was made with, and `TopicGrowth` and `KeyHash` are gone, 220 lines with their [false refusals](bug-kafka-ungrown-topic-refused.md). The default is 1, which is no guess: a topic cannot lose partitions. Topics of one connector may differ, so the setting also takes `ads:6,cars:3`.
+
+We weighed deleting the two memories as well. They stay, because the first thing that an operator will try after "has 5 partitions, but was made with 3" is to write 5.

@@ -34,11 +34,6 @@ export declare function problemOf(failure: NearwatchError): any;
  */
 export declare function isLate(failure: NearwatchError): boolean;
 /**
- * The gateway is of 0.4.0, or the upgrade from that is not finalized.
- * @param {NearwatchError} failure Of a claim.
- */
-export declare function saysThatNothingIsFenced(failure: NearwatchError): boolean;
-/**
  * Whether the request that failed may have taken effect.
  * @param {NearwatchError} failure
  */

@@ -71,15 +71,6 @@ export function isLate(failure) {
 }
 
 /**
- * The gateway is of 0.4.0, or the upgrade from that is not finalized.
- * @param {NearwatchError} failure Of a claim.
- */
-export function saysThatNothingIsFenced(failure) {
-  const { unfinalized, status, detail } = problemOf(failure);
-  return unfinalized === true || (status === 404 && /^there is nothing at /.test(detail));
-}
-
-/**
  * Whether the request that failed may have taken effect.
  * @param {NearwatchError} failure
  */

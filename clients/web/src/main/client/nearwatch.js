@@ -180,7 +180,7 @@ export class Nearwatch {
       if (!(cause instanceof NearwatchError && cause.unknownId)) throw cause;
       const [untidy = ""] = id.match(UNTIDY_PATH) ?? [];
       if (cause.message.includes(`"${untidy}`)) return undefined;
-      throw new NearwatchError(502, "a proxy has changed the slashes in the id; have it pass paths on as they are");
+      throw new NearwatchError(502, "a proxy has changed the id; have it pass queries on as they are");
     }
   }
 
@@ -204,18 +204,11 @@ export class Nearwatch {
   }
 
   /**
-   * A proxy that tidies paths leaves a query alone. A gateway of 0.4.0 takes no id there.
+   * A proxy that tidies paths leaves a query alone.
    * @param {string} id
    */
-  async #lookUpPost(id) {
-    if (UNTIDY_PATH.test(id)) {
-      try {
-        return await this.#lookUp("/v1/posts/-?id=", id);
-      } catch (cause) {
-        if (!(cause instanceof NearwatchError && cause.status === 400)) throw cause;
-      }
-    }
-    return this.#lookUp("/v1/posts/", id);
+  #lookUpPost(id) {
+    return this.#lookUp(UNTIDY_PATH.test(id) ? "/v1/posts/-?id=" : "/v1/posts/", id);
   }
 
   /**

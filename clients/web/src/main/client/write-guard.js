@@ -8,7 +8,6 @@ import {
   jsonOrNothing,
   NearwatchError,
   problemOf,
-  saysThatNothingIsFenced,
 } from "./error.js";
 import { randomName } from "./random-name.js";
 
@@ -90,7 +89,7 @@ export class WriteGuard {
     } catch (cause) {
       const failure = this.#gateways.named(gateway, cause);
       // A token that may not post gets that answer for each post, and its other writes go on.
-      if ((failure.status === 403 && failure.fromGateway) || saysThatNothingIsFenced(failure)) return;
+      if (failure.status === 403 && failure.fromGateway) return;
       const isNoFence = failure.status === 400 && failure.fromGateway && !isOwn;
       if (!problemOf(failure).fenced && !isNoFence) {
         throw adding(failure, "a write that was given up must first be fenced, by a call to /v1/sources/");

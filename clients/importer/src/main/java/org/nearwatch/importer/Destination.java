@@ -85,11 +85,6 @@ public interface Destination {
         }
         throw refusal;
       }
-      if (!claim.isEnforced()) {
-        throw new IOException(
-            "the cluster cannot fence a load, so nothing was sent; finish its upgrade with"
-                + " `nearwatch finalize`");
-      }
     }
 
     /** Either counts as a claim of every source, so of one that nobody claims too. */

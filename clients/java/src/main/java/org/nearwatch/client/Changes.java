@@ -78,8 +78,6 @@ public final class Changes implements AutoCloseable {
 
     @Override
     public void take(String event, String id, String json) {
-      // A gateway of 0.4.0 tells no position before its first event.
-      placed.complete(null);
       if (event.equals("change")) {
         Event data = Json.answer(json, Event.class);
         var change =

@@ -54,9 +54,8 @@ final class Checking {
         var refusal = NearwatchException.of(error.path("status").asInt(), error).ofOneWrite();
         if (!refusal.isBadWrite()) {
           throw refusal;
-        } else if (!refusal.saysThatChecksAreUnknown()) {
-          faults.put(sent.get(i), refusal);
         }
+        faults.put(sent.get(i), refusal);
       } else if (!answers.get(i).path("checked").asBoolean()) {
         throw NearwatchException.foreignAnswer();
       }

@@ -2,7 +2,6 @@ package org.nearwatch.client;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -16,24 +15,19 @@ import org.jspecify.annotations.Nullable;
 public final class Claim {
   private final Nearwatch client;
   private final WriteBatcher writes;
-  private final OptionalLong epoch;
-  final @Nullable String fence;
+  private final long epoch;
+  final String fence;
   volatile boolean isSpent;
 
-  Claim(Nearwatch client, WriteBatcher writes, String source, OptionalLong epoch) {
+  Claim(Nearwatch client, WriteBatcher writes, String source, long epoch) {
     this.client = client;
     this.writes = writes;
     this.epoch = epoch;
-    fence = epoch.isPresent() ? Claiming.fence(source, epoch.getAsLong()) : null;
+    fence = Claiming.fence(source, epoch);
   }
 
-  /** False until an upgrade from 0.4.0 is finalized. The writes are then like the client's own. */
-  public boolean isEnforced() {
-    return fence != null;
-  }
-
-  /** Its position in the feed, if it is enforced. */
-  public OptionalLong epoch() {
+  /** Its position in the feed. */
+  public long epoch() {
     return epoch;
   }
 
@@ -42,7 +36,7 @@ public final class Claim {
    * {@link Nearwatch#livePost(String)}, it need not wait for the log.
    */
   public Optional<Match> livePost(String id) throws InterruptedException {
-    return client.livePost(id, epoch.isPresent() ? "?min_position=" + epoch.getAsLong() : "");
+    return client.livePost(id, "?min_position=" + epoch);
   }
 
   public CompletableFuture<Receipt> put(Post post) throws InterruptedException {

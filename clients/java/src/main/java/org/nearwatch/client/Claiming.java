@@ -3,8 +3,6 @@ package org.nearwatch.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
-import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -22,14 +20,11 @@ final class Claiming {
   }
 
   /**
-   * The new epoch, or none if the cluster cannot fence. It names the claim that it replaces, so a
-   * try that a proxy holds cannot take the source from a later writer.
+   * The new epoch. It names the claim that it replaces, so a try that a proxy holds cannot take the
+   * source from a later writer.
    */
-  static OptionalLong claim(Gateways gateways, String source) throws InterruptedException {
-    Optional<JsonNode> seen = look(gateways, source);
-    return seen.isEmpty()
-        ? OptionalLong.empty()
-        : replace(gateways, source, bodyOf(positionOf(seen.get()), null));
+  static long claim(Gateways gateways, String source) throws InterruptedException {
+    return replace(gateways, source, bodyOf(positionOf(look(gateways, source)), null));
   }
 
   /**
@@ -38,18 +33,15 @@ final class Claiming {
    *
    * <p>That also makes a job's own claim look like a later job's. Only its {@code key} tells.
    */
-  static OptionalLong claim(Gateways gateways, String source, Instant began, @Nullable String key)
+  static long claim(Gateways gateways, String source, Instant began, @Nullable String key)
       throws InterruptedException {
     long calledNanos = System.nanoTime();
     var job = new JobClock(began);
     boolean hasLookedAgain = false;
     while (true) {
       long leastAge = job.leastAge();
-      Optional<JsonNode> seen = look(gateways, source);
-      if (seen.isEmpty()) {
-        return OptionalLong.empty();
-      }
-      var look = new JobClock.Look(seen.get(), leastAge, job.mostAge());
+      JsonNode seen = look(gateways, source);
+      var look = new JobClock.Look(seen, leastAge, job.mostAge());
       if (!job.isNewer(look)) {
         if (job.isNewerByOwnClock(look) && !look.tellsTheTime()) {
           if (gateways.isOutOfPatience(calledNanos)) {
@@ -78,7 +70,7 @@ final class Claiming {
         hasLookedAgain = true;
         continue;
       }
-      ObjectNode claim = bodyOf(positionOf(seen.get()), key).put("age_ms", job.leastAge());
+      ObjectNode claim = bodyOf(positionOf(seen), key).put("age_ms", job.leastAge());
       if (look.tellsTheTime()) {
         claim.put("began_by_ms", job.beganBy(look));
       }
@@ -92,8 +84,7 @@ final class Claiming {
     }
   }
 
-  private static Optional<JsonNode> look(Gateways gateways, String source)
-      throws InterruptedException {
+  private static JsonNode look(Gateways gateways, String source) throws InterruptedException {
     if (!source.matches(SOURCE)) {
       throw new IllegalArgumentException(
           "a source is 1 to 128 of A-Z a-z 0-9 . _ : -, and begins with a letter or digit, got "
@@ -113,21 +104,19 @@ final class Claiming {
         .put("key", key == null ? UUID.randomUUID().toString() : key);
   }
 
-  private static OptionalLong replace(Gateways gateways, String source, ObjectNode claim)
+  private static long replace(Gateways gateways, String source, ObjectNode claim)
       throws InterruptedException {
     String body = claim.toString();
     return gateways.retried(gateway -> tryClaim(gateways, gateway, source, body));
   }
 
-  static OptionalLong tryClaim(Gateways gateways, int gateway, String source, String body)
+  static long tryClaim(Gateways gateways, int gateway, String source, String body)
       throws InterruptedException {
-    return ask(gateways, gateway, "POST", source + "/claim", body, "epoch").stream()
-        .mapToLong(answer -> answer.path("epoch").asLong())
-        .findAny();
+    return ask(gateways, gateway, "POST", source + "/claim", body, "epoch").path("epoch").asLong();
   }
 
-  /** An answer that has the {@code wanted} number, or none if the cluster cannot fence. */
-  private static Optional<JsonNode> ask(
+  /** An answer that has the {@code wanted} number. */
+  private static JsonNode ask(
       Gateways gateways, int gateway, String method, String path, String body, String wanted)
       throws InterruptedException {
     try {
@@ -136,11 +125,8 @@ final class Claiming {
       if (!answer.path(wanted).isIntegralNumber()) {
         throw NearwatchException.foreignAnswer();
       }
-      return Optional.of(answer);
+      return answer;
     } catch (NearwatchException refusal) {
-      if (refusal.saysThatNothingIsFenced()) {
-        return Optional.empty();
-      }
       throw refusal.isFromGateway() ? refusal : refusal.adding("the call was to /v1/sources/");
     }
   }

@@ -129,7 +129,7 @@ public final class Nearwatch implements AutoCloseable {
 
   /**
    * Stores nothing, and gives the index of each post that a put would refuse as a {@linkplain
-   * NearwatchException#isBadWrite bad write}, with the cause. A gateway of 0.4.0 finds no fault.
+   * NearwatchException#isBadWrite bad write}, with the cause.
    */
   public SortedMap<Integer, NearwatchException> check(List<ObjectNode> posts)
       throws InterruptedException {
@@ -151,7 +151,7 @@ public final class Nearwatch implements AutoCloseable {
       Matcher untidy = UNTIDY_PATH.matcher(id);
       if (untidy.lookingAt() && !String.valueOf(e.getMessage()).contains('"' + untidy.group())) {
         throw new NearwatchException(
-            502, "a proxy has changed the slashes in the id; have it pass paths on as they are");
+            502, "a proxy has changed the id; have it pass queries on as they are");
       }
       return Optional.empty();
     }
@@ -176,18 +176,11 @@ public final class Nearwatch implements AutoCloseable {
     return Json.answer(lookUp("/v1/subscriptions/", id, ""), Result.class);
   }
 
-  /** A proxy that tidies paths leaves a query alone. A gateway of 0.4.0 takes no id there. */
+  /** A proxy that tidies paths leaves a query alone. */
   private String lookUpPost(String id, String query) throws InterruptedException {
-    if (UNTIDY_PATH.matcher(id).lookingAt()) {
-      try {
-        return lookUp("/v1/posts/-?id=", id, query.replace('?', '&'));
-      } catch (NearwatchException e) {
-        if (e.status() != 400) {
-          throw e;
-        }
-      }
-    }
-    return lookUp("/v1/posts/", id, query);
+    return UNTIDY_PATH.matcher(id).lookingAt()
+        ? lookUp("/v1/posts/-?id=", id, query.replace('?', '&'))
+        : lookUp("/v1/posts/", id, query);
   }
 
   private String lookUp(String folder, String id, String query) throws InterruptedException {

@@ -89,25 +89,6 @@ public final class NearwatchException extends RuntimeException {
     return problem.path("position").asLong();
   }
 
-  /** The gateway is of 0.4.0, or the upgrade from that is not finalized. */
-  boolean saysThatNothingIsFenced() {
-    return problem.path("unfinalized").asBoolean() || isNotFound("there is nothing at .*");
-  }
-
-  /** The gateway is of 0.4.0, to which the cluster has gone back since a claim. */
-  boolean saysThatFencesAreUnknown() {
-    return problem.path("detail").asText().startsWith("field \"fence\" is unknown");
-  }
-
-  /** The gateway is of 0.4.0. */
-  boolean saysThatChecksAreUnknown() {
-    return problem.path("detail").asText().startsWith("op must be ");
-  }
-
-  private boolean isNotFound(String detail) {
-    return status == 404 && problem.path("detail").asText().matches("(?s)" + detail);
-  }
-
   NearwatchException adding(String remark) {
     return new NearwatchException(status, getMessage() + "; " + remark, passing, inDoubt, problem);
   }
@@ -143,7 +124,11 @@ public final class NearwatchException extends RuntimeException {
 
   /** Whether the cluster says that it has nothing under the id. A 404 alone may be of the path. */
   public boolean isUnknownId() {
-    return isNotFound("no post with id .* is live|id .* was never issued to a subscription");
+    return status == 404
+        && problem
+            .path("detail")
+            .asText()
+            .matches("(?s)no post with id .* is live|id .* was never issued to a subscription");
   }
 
   /** Whether a later claim, a restore or a forced recovery has ended a {@link Claim}. */

@@ -57,7 +57,7 @@ final class WriteBatcher {
     if (!line.hasNonNull(retryField)) {
       line.put(retryField, UUID.randomUUID().toString());
     }
-    if (claim != null && claim.isEnforced()) {
+    if (claim != null) {
       line.put("fence", claim.fence);
     }
     try {

@@ -4,7 +4,6 @@ import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Pattern;
@@ -78,11 +77,9 @@ final class WriteGuard {
     boolean isOwn = parts[0].equals(source);
     try {
       String body = isOwn ? "{}" : "{\"since\":" + parts[1] + "}";
-      OptionalLong claimed = Claiming.tryClaim(gateways, gateway, parts[0], body);
-      if (claimed.isPresent()) {
-        epoch = isOwn ? claimed.getAsLong() : epoch;
-        open.remove(fence);
-      }
+      long claimed = Claiming.tryClaim(gateways, gateway, parts[0], body);
+      epoch = isOwn ? claimed : epoch;
+      open.remove(fence);
     } catch (NearwatchException failure) {
       // A token that may not post gets that answer for each post, and its other writes go on.
       boolean mayNotPost = failure.status() == 403 && failure.isFromGateway();

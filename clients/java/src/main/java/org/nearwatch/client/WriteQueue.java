@@ -277,9 +277,7 @@ final class WriteQueue {
         guard.wasFenced(refusal);
       }
       boolean isFinal = !refusal.isPassing() && !isOwnFence;
-      if (write.claim != null && refusal.saysThatFencesAreUnknown()) {
-        guard.giveUp(write, NearwatchException.unsent(0, "the cluster no longer knows this claim"));
-      } else if (isFinal && refusal.status() != 403) {
+      if (isFinal && refusal.status() != 403) {
         // The fault is in the write itself, so no earlier try stored it either.
         write.outcome.completeExceptionally(refusal.ofOneWrite());
       } else if (isFinal || lastStoredOf.getOrDefault(write.postId, -1) > i) {

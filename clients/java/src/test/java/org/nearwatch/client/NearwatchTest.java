@@ -355,13 +355,10 @@ class NearwatchTest {
   }
 
   @Test
-  void aClaimThatCannotBeEnforcedYetWritesAsTheClientDoes() throws InterruptedException {
-    script.add(new Answer(409, "{'status':409,'detail':'no','unfinalized':true}", false));
-    script.add(new Answer(200, "{'position':9}", false));
-    Claim claim = client.claim("shop");
-    claim.withdraw("p", null).join();
-    assertThat(claim.isEnforced()).isFalse();
-    assertThat(bodies.get(1)).doesNotContain("fence");
+  void aClaimThatCannotBeEnforcedYetIsRefused() {
+    script.add(
+        new Answer(409, "{'status':409,'detail':'finalize first','unfinalized':true}", false));
+    assertThatThrownBy(() -> client.claim("shop")).hasMessage("finalize first");
   }
 
   private Claim claimed() throws InterruptedException {

@@ -46,6 +46,7 @@ public final class NearwatchSinkTask extends SinkTask {
   private static final Duration PATIENCE = Duration.ofSeconds(15);
 
   private final Duration patience;
+  private final Duration betweenLooks;
   private final FailedPoll poll = new FailedPoll();
   private final HeldPoll held = new HeldPoll();
   private @Nullable PartitionCounts counts;
@@ -53,6 +54,7 @@ public final class NearwatchSinkTask extends SinkTask {
   private @Nullable PartitionOwnership ownership;
   private final List<Future<Void>> deadLetters = new ArrayList<>();
   private @Nullable PartitionClaims claims;
+  private @Nullable WrittenHistory history;
   private @Nullable Nearwatch client;
   private @Nullable PostMapping fields;
 
@@ -63,10 +65,11 @@ public final class NearwatchSinkTask extends SinkTask {
   private UUID batchName = UUID.randomUUID();
 
   public NearwatchSinkTask() {
-    this(PATIENCE);
+    this(PATIENCE, WrittenHistory.BETWEEN_LOOKS);
   }
 
-  NearwatchSinkTask(Duration patience) {
+  NearwatchSinkTask(Duration patience, Duration betweenLooks) {
+    this.betweenLooks = betweenLooks;
     this.patience = patience;
   }
 
@@ -79,9 +82,10 @@ public final class NearwatchSinkTask extends SinkTask {
     var sources = new TopicSources(client, settings.sourcePrefix());
     counts =
         settings.getBoolean(SinkSettings.CHECKS_PARTITIONS)
-            ? ownership.counts(sources, settings.getInt(SinkSettings.PARTITIONS))
+            ? ownership.counts(sources, settings.declaredCounts())
             : null;
-    claims = new PartitionClaims(sources, ownership, counts);
+    history = new WrittenHistory(sources, ownership, betweenLooks);
+    claims = new PartitionClaims(sources, ownership, counts, history);
   }
 
   @Override
@@ -133,6 +137,7 @@ public final class NearwatchSinkTask extends SinkTask {
         }
         held.end(records);
       }
+      requireNonNull(history).checkIfDue();
     } catch (RetriableException e) {
       pollSoon();
       throw e;

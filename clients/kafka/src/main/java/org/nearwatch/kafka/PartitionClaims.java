@@ -33,22 +33,23 @@ final class PartitionClaims {
   private static final Logger LOG = LoggerFactory.getLogger(PartitionClaims.class);
 
   /**
-   * Each takes up to five calls, and Connect must poll again before Kafka takes the partitions
-   * away.
+   * Each takes up to six calls, and Connect must poll again before Kafka takes the partitions away.
    */
   private static final int CLAIMS_A_POLL = 200;
-
-  private static final String TENURE = ":tenure";
 
   private final Nearwatch client;
   private final PartitionOwnership ownership;
   private final Map<TopicPartition, Claim> held = new HashMap<>();
   private final TopicSources sources;
   private final @Nullable PartitionCounts counts;
-  private boolean hasWarned;
+  private final WrittenHistory history;
 
   PartitionClaims(
-      TopicSources sources, PartitionOwnership ownership, @Nullable PartitionCounts counts) {
+      TopicSources sources,
+      PartitionOwnership ownership,
+      @Nullable PartitionCounts counts,
+      WrittenHistory history) {
+    this.history = history;
     this.sources = sources;
     this.counts = counts;
     client = sources.client();
@@ -66,25 +67,21 @@ final class PartitionClaims {
     if (!wanted.isEmpty()) {
       // This one keeps a task that is cut off from Kafka from disturbing its successor.
       ownership.prove(wanted, unwritten);
+      history.checkBeforeClaiming(wanted);
       Map<TopicPartition, Claim> made = new HashMap<>();
       for (TopicPartition each : wanted) {
-        Claim claim = claim(each, unwritten);
-        if (!claim.isEnforced()) {
-          warnOnce();
-          return record -> claim;
-        }
-        made.put(each, claim);
+        made.put(each, claim(each, unwritten));
       }
+      history.checkAfterClaiming(made);
       ownership.prove(wanted, unwritten);
       if (counts != null) {
         for (String topic : wanted.stream().map(TopicPartition::topic).distinct().toList()) {
           counts.compareWithCluster(topic);
         }
       }
-      // A tenure that a restore has ended is claimed anew only now that Kafka has forgotten it.
+      // A tenure that the log has forgotten is claimed anew only now that Kafka has too.
       made.keySet().removeIf(each -> ownership.tenure(each).isEmpty());
       held.putAll(made);
-      hasWarned = false;
       LOG.info("Claimed {}, so no task that had them before can write", made.keySet());
     }
     if (!held.keySet().containsAll(ownership.partitions())) {
@@ -95,31 +92,26 @@ final class PartitionClaims {
 
   private Claim claim(TopicPartition partition, Map<TopicPartition, Long> unwritten)
       throws InterruptedException {
-    String source = sources.of(partition.topic(), partition.partition());
+    String source = sources.of(partition);
     var newcomer = ownership.newcomer(partition).orElse(null);
     if (newcomer != null) {
       Claim tenure;
       try {
-        tenure = client.claim(source + TENURE, newcomer.began(), newcomer.key() + source);
+        tenure =
+            client.claim(source + TopicSources.TENURE, newcomer.began(), newcomer.key() + source);
       } catch (NearwatchException e) {
         if (e.isFenced()) {
-          if (!sources.isForgotten(sources.epochOf(source + TENURE))) {
+          if (!sources.isForgotten(sources.epochOf(source + TopicSources.TENURE))) {
             throw replaced(partition, unwritten);
           }
           ownership.beginAnew(partition);
         }
         throw e;
       }
-      if (!tenure.isEnforced()) {
-        return tenure;
-      }
-      ownership.setTenure(partition, tenure.epoch().orElseThrow());
+      ownership.setTenure(partition, tenure.epoch());
     }
     Claim claim = client.claim(source);
-    if (!claim.isEnforced()) {
-      return claim;
-    }
-    long newest = sources.epochOf(source + TENURE);
+    long newest = sources.epochOf(source + TopicSources.TENURE);
     long own = ownership.tenure(partition).orElseThrow();
     if (newest == own) {
       return claim;
@@ -141,14 +133,5 @@ final class PartitionClaims {
 
   void drop(Collection<TopicPartition> partitions) {
     partitions.forEach(held::remove);
-  }
-
-  private void warnOnce() {
-    if (!hasWarned) {
-      LOG.warn(
-          "The sink is not fenced until the cluster's upgrade is finalized, so a worker that"
-              + " freezes may write over newer versions");
-    }
-    hasWarned = true;
   }
 }

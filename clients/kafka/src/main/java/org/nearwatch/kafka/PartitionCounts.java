@@ -1,7 +1,6 @@
 package org.nearwatch.kafka;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.groupingBy;
 import static org.nearwatch.kafka.PartitionOwnership.partitionOf;
 
 import java.time.Duration;
@@ -20,10 +19,9 @@ import org.apache.kafka.connect.sink.SinkRecord;
 
 /**
  * Refuses a topic whose count of partitions has changed, since that moves keys and ends their
- * order. Kafka keeps no history of the count. So the first one is kept with the connector's
- * offsets, which outlast a restore, and in the cluster, which outlasts a rewind. For the time
- * before either, there is the operator's word, or else {@link TopicGrowth}. See
- * journal/bug-kafka-grown-topic.md.
+ * order. Kafka keeps no history of the count, so the operator must declare the first. Lest that be
+ * raised along with the topic, it is also kept with the connector's offsets, which outlast a
+ * restore, and in the cluster, which outlasts a rewind. See journal/bug-kafka-grown-topic.md.
  */
 final class PartitionCounts {
   private static final Duration WAIT = Duration.ofSeconds(15);
@@ -37,17 +35,17 @@ final class PartitionCounts {
   private final Consumer<?, ?> consumer;
   private final PartitionOwnership ownership;
   private final TopicSources sources;
-
-  /** The count that the operator vouches for, or 0. */
-  private final int declared;
+  private final DeclaredCounts declared;
 
   private final Map<String, Integer> counts = new HashMap<>();
   private final Map<TopicPartition, Counted> counted = new HashMap<>();
-  private final Map<String, TopicGrowth> topics = new HashMap<>();
   private long nextListingNanos = System.nanoTime();
 
   PartitionCounts(
-      Consumer<?, ?> consumer, PartitionOwnership ownership, TopicSources sources, int declared) {
+      Consumer<?, ?> consumer,
+      PartitionOwnership ownership,
+      TopicSources sources,
+      DeclaredCounts declared) {
     this.declared = declared;
     this.consumer = consumer;
     this.ownership = ownership;
@@ -71,16 +69,14 @@ final class PartitionCounts {
       ownership.readNotes(ownership.partitions());
       for (TopicPartition each : ownership.partitions()) {
         int count = countOf(each.topic());
-        if (declared > 0 && declared != count) {
-          throw TopicGrowth.refusal(
-              "%s has %d partitions, but %s is %d"
-                  .formatted(each.topic(), count, SinkSettings.PARTITIONS, declared));
+        if (declared.of(each.topic()) != count) {
+          throw refusal(
+              "%s has %d partitions, but by %s it was made with %d (correct that setting only if the topic has always had %2$d)"
+                  .formatted(
+                      each.topic(), count, SinkSettings.PARTITIONS, declared.of(each.topic())));
         } else if (ownership.firstCount(each, count) != count) {
           throw changed(each.topic());
         }
-      }
-      if (declared == 0) {
-        inferGrowth(poll);
       }
     } catch (ConnectException e) {
       throw e;
@@ -91,16 +87,6 @@ final class PartitionCounts {
       }
       throw new RetriableException("Kafka has not described " + ownership.partitions(), e);
     }
-  }
-
-  private void inferGrowth(List<SinkRecord> poll) {
-    poll.stream()
-        .collect(groupingBy(SinkRecord::originalTopic))
-        .forEach(
-            (topic, some) ->
-                topics
-                    .computeIfAbsent(topic, unused -> new TopicGrowth(consumer, topic))
-                    .check(some, countOf(topic)));
   }
 
   private boolean isCounted(SinkRecord record) {
@@ -151,8 +137,18 @@ final class PartitionCounts {
     }
   }
 
+  private static ConnectException refusal(String fact) {
+    return new ConnectException(
+        fact
+            + "; adding partitions moves keys, so an old version could be written last and bring a"
+            + " withdrawn listing back; read a new topic, with the live listings and a tombstone"
+            + " for every other id, or take that risk with "
+            + SinkSettings.CHECKS_PARTITIONS
+            + "=false");
+  }
+
   private ConnectException changed(String topic) {
-    return TopicGrowth.refusal(
+    return refusal(
         "%s has %d partitions, and had another count when it was first read (if it was made anew, reset the offsets and set a new %s)"
             .formatted(topic, countOf(topic), SinkSettings.SOURCE));
   }

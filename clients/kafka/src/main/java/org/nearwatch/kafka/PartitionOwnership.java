@@ -24,11 +24,12 @@ import org.apache.kafka.connect.errors.RetriableException;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTaskContext;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.kafka.WrittenHistory.Mark;
 
 /**
  * Commits a task's offsets, and so learns whether it still owns its partitions. With each goes the
- * connector's {@linkplain PartitionClaims tenure}, and the topic's {@linkplain PartitionCounts
- * count of partitions}. Confined to the task's thread.
+ * connector's {@linkplain PartitionClaims tenure}, its {@linkplain WrittenHistory mark}, and the
+ * topic's {@linkplain PartitionCounts count of partitions}. Confined to the task's thread.
  */
 final class PartitionOwnership {
   private static final Duration WAIT = Duration.ofSeconds(15);
@@ -36,6 +37,9 @@ final class PartitionOwnership {
   private static final String NEWCOMER = "nearwatch began ";
   private static final String COUNT = ", partitions ";
   private static final Pattern COUNTED_NOTE = Pattern.compile("(.*)" + COUNT + "(\\d{1,9})");
+  private static final String MARK = ", seen ";
+  private static final Pattern MARKED_NOTE =
+      Pattern.compile("(.*)" + MARK + "(\\d{1,18}) ([\\w:-]+)@(\\d{1,18})");
   private static final Pattern NEWCOMERS_NOTE = Pattern.compile(NEWCOMER + "(\\d{1,18}) (\\S+)");
 
   /** A connector with no tenure yet: when it began, and the key of all its tries to claim one. */
@@ -47,6 +51,7 @@ final class PartitionOwnership {
   private final Map<TopicPartition, String> notes = new HashMap<>();
 
   private final Map<TopicPartition, Integer> firstCounts = new HashMap<>();
+  private final Map<TopicPartition, Mark> marks = new HashMap<>();
 
   /** Null once the task has had a tenure. It is new to a partition from then on as it meets it. */
   private @Nullable Instant started = Instant.now();
@@ -74,7 +79,7 @@ final class PartitionOwnership {
     return new TopicPartition(record.originalTopic(), record.originalKafkaPartition());
   }
 
-  PartitionCounts counts(TopicSources sources, int declared) {
+  PartitionCounts counts(TopicSources sources, DeclaredCounts declared) {
     return new PartitionCounts(consumer, this, sources, declared);
   }
 
@@ -101,7 +106,9 @@ final class PartitionOwnership {
       Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
       for (TopicPartition each : partitions) {
         String note =
-            notes.get(each) + (firstCounts.containsKey(each) ? COUNT + firstCounts.get(each) : "");
+            notes.get(each)
+                + mark(each).map(PartitionOwnership::noteOf).orElse("")
+                + (firstCounts.containsKey(each) ? COUNT + firstCounts.get(each) : "");
         offsets.put(each, new OffsetAndMetadata(offsetOf.applyAsLong(each), note));
       }
       consumer.commitSync(offsets, WAIT);
@@ -133,7 +140,15 @@ final class PartitionOwnership {
       if (counted.matches()) {
         firstCounts.put(each, Integer.valueOf(counted.group(2)));
       }
-      notes.put(each, noteAfter(own.matches() ? own.group(1) : note));
+      String uncounted = own.matches() ? own.group(1) : note;
+      Matcher marked = MARKED_NOTE.matcher(uncounted);
+      if (marked.matches()) {
+        marks.put(
+            each,
+            new Mark(
+                Long.parseLong(marked.group(2)), marked.group(3), Long.parseLong(marked.group(4))));
+      }
+      notes.put(each, noteAfter(marked.matches() ? marked.group(1) : uncounted));
     }
   }
 
@@ -143,6 +158,20 @@ final class PartitionOwnership {
 
   private static String noteOf(@Nullable OffsetAndMetadata commit) {
     return commit == null ? "" : commit.metadata();
+  }
+
+  private static String noteOf(Mark mark) {
+    return MARK + mark.position() + " " + mark.source() + "@" + mark.epoch();
+  }
+
+  /** Of a partition whose note was read. There is none once somebody has set the offset by hand. */
+  Optional<Mark> mark(TopicPartition partition) {
+    return Optional.ofNullable(marks.get(partition));
+  }
+
+  /** For the next commits. */
+  void setMark(TopicPartition partition, Mark mark) {
+    marks.put(partition, mark);
   }
 
   /** Of a partition whose note was read: how many its topic had when the connector first looked. */
@@ -195,5 +224,6 @@ final class PartitionOwnership {
   void revoke(Collection<TopicPartition> partitions) {
     partitions.forEach(notes::remove);
     partitions.forEach(firstCounts::remove);
+    partitions.forEach(marks::remove);
   }
 }

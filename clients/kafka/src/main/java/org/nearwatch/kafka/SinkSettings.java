@@ -91,11 +91,10 @@ final class SinkSettings extends AbstractConfig {
             "False to read on in a topic whose count of partitions has changed.")
         .define(
             PARTITIONS,
-            ConfigDef.Type.INT,
-            0,
-            ConfigDef.Range.atLeast(0),
-            Importance.MEDIUM,
-            "How many partitions each topic has always had, or 0 to infer that from its keys.")
+            ConfigDef.Type.LIST,
+            "1",
+            Importance.HIGH,
+            "How many partitions the topics were made with: 6, or ads:6,cars:3.")
         .define(
             TEXT,
             ConfigDef.Type.LIST,
@@ -115,6 +114,10 @@ final class SinkSettings extends AbstractConfig {
   /** No topic's name has a space. */
   String sourcePrefix() {
     return getString(SOURCE).isEmpty() ? "" : getString(SOURCE) + " ";
+  }
+
+  DeclaredCounts declaredCounts() {
+    return new DeclaredCounts(getList(PARTITIONS));
   }
 
   PostMapping postFields() {

@@ -2,23 +2,50 @@ package org.nearwatch.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.UUID;
+import org.apache.kafka.common.TopicPartition;
 import org.nearwatch.client.Nearwatch;
 
 /** The sources by which the cluster remembers who has read a topic. */
 record TopicSources(Nearwatch client, String prefix) {
+  /** It follows a partition's source, to name that of its {@linkplain PartitionClaims tenure}. */
+  static final String TENURE = ":tenure";
+
+  /**
+   * How far the log can vouch for its claims.
+   *
+   * @param from the last restore or forced recovery, or the newest claim that it has forgotten
+   * @param to a position that the feed has reached
+   */
+  record Memory(long from, long to) {}
+
+  String of(TopicPartition partition) {
+    return of(partition.topic(), partition.partition());
+  }
+
   /** It leaves out the connector's name, so a connector also fences one that it replaces. */
   String of(String topic, Object part) {
     return "kafka:" + UUID.nameUUIDFromBytes((prefix + topic).getBytes(UTF_8)) + ":" + part;
   }
 
   long epochOf(String source) throws InterruptedException {
-    return client.call("GET", "/v1/sources/" + source).required("epoch").asLong();
+    return lookAt(source).required("epoch").asLong();
+  }
+
+  Memory memory() throws InterruptedException {
+    JsonNode unclaimed = lookAt("kafka:none");
+    return new Memory(
+        unclaimed.required("epoch").asLong(), unclaimed.required("position").asLong());
+  }
+
+  private JsonNode lookAt(String source) throws InterruptedException {
+    return client.call("GET", "/v1/sources/" + source);
   }
 
   /** Whether it is the epoch of a source that nobody has claimed, as far as the log remembers. */
   boolean isForgotten(long epoch) throws InterruptedException {
-    return epoch <= epochOf("kafka:none");
+    return epoch <= memory().from();
   }
 
   /** Claims a source that nobody writes under, so tasks that do so at once need not take turns. */

@@ -1,8 +1,6 @@
 package org.nearwatch.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.apache.kafka.common.record.TimestampType.CREATE_TIME;
-import static org.apache.kafka.common.record.TimestampType.LOG_APPEND_TIME;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -25,7 +23,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.WakeupException;
 import org.apache.kafka.connect.errors.RetriableException;
@@ -35,20 +32,19 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.client.Json;
 import org.nearwatch.client.NearwatchException;
-import org.nearwatch.testkit.KnownBug;
 
 /** A task against a stand-in gateway, which refuses a post whose text is a status. */
 class NearwatchSinkTaskTest {
   private static final TopicPartition ADS = new TopicPartition("ads", 0);
   private static final TopicPartition ADDED = new TopicPartition("ads", 1);
+  private static final String NOTE_OF_0_5_0 = "nearwatch tenure 1, partitions 1";
   private static final long LONG_AGO = 1_000_000_000_000L;
 
   private final StandInWorker worker = new StandInWorker(ADS);
-  private NearwatchSinkTask task = new NearwatchSinkTask(Duration.ZERO);
+  private NearwatchSinkTask task = newTask();
   private final Map<String, String> settings = new HashMap<>();
   private final List<JsonNode> sent = new CopyOnWriteArrayList<>();
   private final AtomicInteger epoch = new AtomicInteger();
@@ -56,6 +52,7 @@ class NearwatchSinkTaskTest {
   private final AtomicInteger lastTenure = new AtomicInteger();
   private final Map<String, Integer> tenuresByKey = new ConcurrentHashMap<>();
 
+  private final Map<String, Integer> claimed = new ConcurrentHashMap<>();
   private final Set<String> noted = ConcurrentHashMap.newKeySet();
 
   /** When the other connector began, by the time of day. */
@@ -118,8 +115,6 @@ class NearwatchSinkTaskTest {
   @Test
   void aReplacedRecordIsNoDeadLetterForAFaultThatIsNotItsOwn() {
     mustBeRepeated(records("500", "good"));
-    isFinalized = false;
-    task.put(records("old", "good"));
     assertThat(worker.badOffsets).isEmpty();
   }
 
@@ -179,12 +174,12 @@ class NearwatchSinkTaskTest {
   }
 
   @Test
-  void itWritesUnfencedUntilTheUpgradeIsFinalized() {
+  void aClusterThatCannotFenceYetIsSentNothing() {
     isFinalized = false;
-    task.put(records("good"));
-    isFinalized = true;
-    task.put(records("good"));
-    assertThat(epochsSent()).containsExactly("", "1");
+    assertThatThrownBy(() -> task.put(records("good"))).isNotInstanceOf(RetriableException.class);
+    assertThat(sent).isEmpty();
+    assertThat(worker.badOffsets).isEmpty();
+    assertThat(worker.committed).containsOnly(10L);
   }
 
   @Test
@@ -276,17 +271,91 @@ class NearwatchSinkTaskTest {
   }
 
   @Test
-  void neitherAConnectorWithItsOwnSourceNorARestoreReplacesOne() {
+  void neitherAConnectorWithItsOwnSourceNorAForgetfulLogReplacesOne() {
     task.put(records("first"));
     settings.put("nearwatch.source", "north");
     putWithAnotherConnector("other");
     rebalance();
+    int forgotten = lastTenure.incrementAndGet();
     task.put(records("second"));
-    restoredAt = lastTenure.incrementAndGet();
+    restoredAt = forgotten;
     rebalance();
     mustBeRepeated(records("third"));
     task.put(records("third"));
     assertThat(sent("text")).containsExactly("first", "other", "second", "third");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "restore, running",
+    "restore, idle",
+    "restore, restarted",
+    "restore, renamed",
+    "restore, upgraded",
+    "empty cluster, running",
+    "empty cluster, idle",
+    "empty cluster, restarted",
+    "busier cluster, idle",
+    "busier cluster, restarted",
+    "busier cluster, renamed",
+    "busier cluster, upgraded",
+  })
+  void aTaskFailsUntilItIsRewoundOnceItsWritesMayBeLost(String loss, String state) {
+    task.put(records("lost"));
+    task.preCommit(Map.of(ADS, new OffsetAndMetadata(11)));
+    if (loss.equals("restore")) {
+      restoredAt = lastTenure.addAndGet(1000);
+    } else {
+      tenures.clear();
+      claimed.clear();
+      noted.clear();
+      lastTenure.set(loss.equals("empty cluster") ? 0 : 1000);
+    }
+    epoch.incrementAndGet();
+    List<SinkRecord> later = state.equals("idle") ? List.of() : List.of(ad("b", "later", 11));
+    switch (state) {
+      case "running" -> mustBeRepeated(later);
+      case "renamed" -> settings.put("nearwatch.source", "north");
+      case "upgraded" -> worker.group.put(ADS, new OffsetAndMetadata(11, NOTE_OF_0_5_0));
+      default -> {}
+    }
+    if (!Set.of("running", "idle").contains(state)) {
+      restart();
+    }
+    sent.clear();
+
+    for (int restarts = 0; restarts < 3; restarts++) {
+      assertThatThrownBy(() -> task.put(later))
+          .isNotInstanceOf(RetriableException.class)
+          .hasMessageContainingAll("may lack records of ads-0", "rewind");
+      task.preCommit(Map.of(ADS, new OffsetAndMetadata(11)));
+      restart();
+    }
+    assertThat(sent).isEmpty();
+
+    worker.group.put(ADS, new OffsetAndMetadata(10));
+    restart();
+    task.put(records("replayed"));
+    assertThat(sent("text")).containsExactly("replayed");
+  }
+
+  @Test
+  void aRestoreThatFallsInAClaimIsNoticed() {
+    task.put(records("lost"));
+    rebalance();
+    duringClaim = () -> restoredAt = lastTenure.addAndGet(1000);
+    assertThatThrownBy(() -> task.put(records("later"))).hasMessageContaining("was restored");
+    assertThat(sent("text")).containsExactly("lost");
+  }
+
+  @Test
+  void theOffsetsOfTheReleaseBeforeAreTakenUp() {
+    task.put(records("old"));
+    worker.group.put(ADS, new OffsetAndMetadata(11, NOTE_OF_0_5_0));
+    restart();
+    task.put(records("new"));
+    assertThat(sent("text")).containsExactly("old", "new");
+    assertThat(lastTenure).hasValue(1);
   }
 
   @Test
@@ -352,10 +421,14 @@ class NearwatchSinkTaskTest {
     assertThat(sent("text")).containsExactly("good");
   }
 
+  private static NearwatchSinkTask newTask() {
+    return new NearwatchSinkTask(Duration.ZERO, Duration.ZERO);
+  }
+
   private void restart() {
     task.stop();
     awaitLaterMillisecond();
-    task = new NearwatchSinkTask(Duration.ZERO);
+    task = newTask();
     task.initialize(worker);
     task.start(settings);
   }
@@ -376,20 +449,11 @@ class NearwatchSinkTaskTest {
     }
     worker.consumer.assign(wide.stream().map(PartitionOwnership::partitionOf).toList());
     worker.describe("ads", 201, 11);
+    declare("201");
     mustBeRepeated(wide);
     // This gateway has one epoch for all sources, so it fences all but the last.
     mustBeRepeated(wide);
     assertThat(sent).hasSize(201);
-  }
-
-  @Test
-  void aClusterThatGoesBackToTheReleaseBeforeMakesNoDeadLetters() {
-    task.put(records("good"));
-    isFinalized = false;
-    mustBeRepeated(records("good"));
-    task.put(records("good"));
-    assertThat(epochsSent()).containsExactly("1", "1", "");
-    assertThat(worker.badOffsets).isEmpty();
   }
 
   @Test
@@ -402,34 +466,21 @@ class NearwatchSinkTaskTest {
     assertThat(worker.committed).containsOnly(10L);
   }
 
-  @ParameterizedTest
-  @CsvSource({"JAVA, 3, 5", "JAVA, 2, 4", "LIBRDKAFKA, 6, 12", "SARAMA, 3, 4", "JAVA, 1, 3"})
-  void recordsFromBeforeTheirTopicGrewAreRefused(KeyHash hash, int before, int now) {
-    worker.describe("ads", now, 1);
-    worker.firstRecords.put(new TopicPartition("ads", now - 1), new OffsetAndTimestamp(0, 2000));
-    assertThatThrownBy(() -> task.put(placed(hash, before, "ad")))
-        .isNotInstanceOf(RetriableException.class)
-        .hasMessageContaining(
-            "has %d partitions, but these records seem placed among %d", now, before);
-    assertThat(sent).isEmpty();
-
-    settings.put("nearwatch.check.partitions", "false");
-    restart();
-    task.put(placed(hash, before, "ad"));
-    assertThat(sent).hasSize(50);
-  }
-
   @Test
   void aTaskStopsAtTheFirstRecordAfterItsTopicGrewThoughItsConsumerHasNotHeard() {
+    declare("3");
     worker.describe("ads", 3, 11);
     task.put(List.of(ad("a", "before", 10)));
     worker.describe("ads", 5, 12);
-    assertThatGrowthIsRefused(List.of(ad("b", "after", 11)));
+    assertThatThrownBy(() -> task.put(List.of(ad("b", "after", 11))))
+        .isNotInstanceOf(RetriableException.class)
+        .hasMessageContaining("has 5 partitions, but by nearwatch.partitions it was made with 3");
     assertThat(sent("text")).containsExactly("before");
   }
 
   @Test
   void aBacklogNeedsOneListingOfTopics() {
+    declare("3");
     worker.describe("ads", 3, 20);
     IntStream.range(10, 20).forEach(offset -> task.put(List.of(ad("a", "good", offset))));
     task.put(List.of());
@@ -437,9 +488,8 @@ class NearwatchSinkTaskTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"restart", "rewind", "restore", "unfinalized"})
-  void aTopicsFirstCountIsRememberedThroughA(String event) {
-    isFinalized = !event.equals("unfinalized");
+  @ValueSource(strings = {"restart", "rewind", "restore"})
+  void aCountThatIsRaisedAlongWithItsTopicIsRefusedThroughA(String event) {
     task.put(List.of());
     worker.describe("ads", 2, 11);
     if (event.equals("rewind")) {
@@ -449,28 +499,26 @@ class NearwatchSinkTaskTest {
       noted.clear();
     }
     for (int restarts = 0; restarts < 2; restarts++) {
-      restart();
+      declare("2");
       assertThatGrowthIsRefused(records("sold"));
     }
     assertThat(sent).isEmpty();
 
     settings.put("nearwatch.check.partitions", "false");
+    worker.group.clear();
     restart();
-    if (event.equals("restore")) {
-      mustBeRepeated(List.of());
-    }
     task.put(records("risked"));
     assertThat(sent("text")).containsExactly("risked");
   }
 
   @Test
   void aTaskWithOnlyAnAddedPartitionGoesByTheFirstOnesCount() {
-    isFinalized = false;
     task.put(List.of());
+    noted.clear();
     worker.describe("ads", 2, 11);
     worker.consumer.assign(Set.of(ADDED));
     worker.consumer.seek(ADDED, 0);
-    restart();
+    declare("2");
     assertThatGrowthIsRefused(List.of(new SinkRecord("ads", 1, null, "a", null, null, 0)));
     assertThat(sent).isEmpty();
   }
@@ -481,7 +529,7 @@ class NearwatchSinkTaskTest {
     worker.describe("ads", 2, 11);
     worker.group.clear();
     settings.put("nearwatch.source", "anew");
-    restart();
+    declare("2");
     task.put(records("new"));
     assertThat(sent("text")).containsExactly("old", "new");
   }
@@ -493,98 +541,46 @@ class NearwatchSinkTaskTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 1000", "70, 2000"})
-  void aProducersOwnPlacingIsNoGrowthNorIsACompaction(long firstOffset, long firstTime) {
-    worker.describe("ads", 2, 100);
-    worker.firstRecords.put(
-        new TopicPartition("ads", 1), new OffsetAndTimestamp(firstOffset, firstTime));
-    task.put(placed(KeyHash.JAVA, 1, "ad"));
-    assertThat(sent).hasSize(50);
+  @CsvSource(
+      value = {"|1", "2|2", "cars:4|1", "4, ads:2|2"},
+      delimiter = '|')
+  void aTopicThatGrewBeforeItWasFirstReadBringsNothingBack(String declared, int madeWith) {
+    worker.describe("ads", 4, 11);
+    if (declared != null) {
+      declare(declared);
+    }
+    assertThatThrownBy(() -> task.put(records("sold")))
+        .isNotInstanceOf(RetriableException.class)
+        .hasMessageContaining(
+            "has 4 partitions, but by nearwatch.partitions it was made with %d", madeWith);
+    assertThat(sent).isEmpty();
   }
 
   @ParameterizedTest
-  @EnumSource(KeyHash.class)
-  void aHashThatAgreesWithAnotherAmongFewerPartitionsIsNoGrowth(KeyHash hash) {
-    worker.describe("ads", 4, 100);
-    task.put(placed(hash, 4, "ad"));
-    assertThat(sent).hasSize(50);
+  @ValueSource(strings = {"4", "cars:2, ads:4", "4,cars:2"})
+  void aTopicIsReadAtItsDeclaredCount(String declared) {
+    worker.describe("ads", 4, 11);
+    declare(declared);
+    task.put(records("good"));
+    assertThat(sent).hasSize(1);
   }
 
-  @Test
-  void timesThatAreOutOfOrderAreNoGrowth() {
-    worker.describe("ads", 2, 100);
-    worker.firstRecords.put(ADDED, new OffsetAndTimestamp(0, 2000));
-    List<SinkRecord> poll = new ArrayList<>(placed(KeyHash.JAVA, 1, "ad"));
-    poll.set(0, new SinkRecord("ads", 0, null, "late", null, null, 10, 3000L, CREATE_TIME));
-    task.put(poll);
-    assertThat(sent).hasSize(50);
+  @ParameterizedTest
+  @ValueSource(strings = {"0", "six", "ads=6", "2,3", "ads:2,ads:3"})
+  void aCountThatCannotBeReadIsRefused(String declared) {
+    assertThatThrownBy(() -> declare(declared)).hasMessageStartingWith("nearwatch.partitions must");
   }
 
-  @Test
-  void theOperatorsCountTakesThePlaceOfTheKeys() {
-    worker.describe("ads", 4, 100);
-    settings.put("nearwatch.partitions", "2");
+  private void declare(String partitions) {
+    settings.put("nearwatch.partitions", partitions);
     restart();
-    assertThatThrownBy(() -> task.put(records("good")))
-        .isNotInstanceOf(RetriableException.class)
-        .hasMessageContaining("has 4 partitions, but nearwatch.partitions is 2");
-
-    settings.put("nearwatch.partitions", "4");
-    restart();
-    task.put(placed(KeyHash.JAVA, 2, "ad"));
-    assertThat(sent).hasSize(50);
-  }
-
-  /** Listings that a producer puts in the first of so many partitions, at the time 1000. */
-  private static List<SinkRecord> placed(KeyHash hash, int count, String prefix) {
-    Object value = Map.of("text", "good");
-    return IntStream.iterate(10, n -> n + 1)
-        .filter(n -> hash.of(KeyHash.bytesOf(prefix + n)) % count == 0)
-        .limit(50)
-        .mapToObj(
-            n -> new SinkRecord("ads", 0, null, prefix + n, null, value, n, 1000L, CREATE_TIME))
-        .toList();
-  }
-
-  @Test
-  void aKeyThatOneTaskReadsInTwoPartitionsIsRefused() {
-    worker.consumer.assign(Set.of(ADS, ADDED));
-    worker.consumer.seek(ADDED, 0);
-    assertThat(readGrownTopic(task)).hasMessageContaining("has the key a in partitions 1 and 0");
-    assertThat(sent("op")).containsExactly("withdraw");
-  }
-
-  @Test
-  @KnownBug(
-      value = "a few keys do not show two tasks that their topic grew before any connector read it",
-      failsWith = "[the last write]")
-  void aTopicThatGrewBeforeItWasFirstReadBringsNothingBack() {
-    var othersWorker = new StandInWorker(ADDED);
-    othersWorker.describe("ads", 2, 11);
-    var other = new NearwatchSinkTask(Duration.ZERO);
-    other.initialize(othersWorker);
-    other.start(settings);
-    readGrownTopic(other);
-    other.stop();
-    assertThat(sent("op")).as("the last write").endsWith("withdraw");
-  }
-
-  /** A tombstone comes before the listing that it follows. Gives the refusal, if there is one. */
-  private Throwable readGrownTopic(NearwatchSinkTask ofAdded) {
-    isFinalized = false;
-    worker.describe("ads", 2, 11);
-    ofAdded.put(
-        List.of(new SinkRecord("ads", 1, null, "a", null, null, 0, 2000L, LOG_APPEND_TIME)));
-    Object older = Map.of("text", "sold");
-    var listing = new SinkRecord("ads", 0, null, "a", null, older, 10, 1000L, LOG_APPEND_TIME);
-    return catchThrowable(() -> task.put(List.of(listing)));
   }
 
   /** Gives the time at which it began. */
   private long putWithAnotherConnector(String text) {
     awaitLaterMillisecond();
     long began = System.currentTimeMillis();
-    var other = new NearwatchSinkTask(Duration.ZERO);
+    var other = newTask();
     other.initialize(new StandInWorker(ADS));
     other.start(settings);
     other.put(records(text));
@@ -672,13 +668,17 @@ class NearwatchSinkTaskTest {
     } else if (source.matches(".*:(tenure|none)")) {
       answerTenure(exchange, source);
     } else if (exchange.getRequestMethod().equals("GET")) {
-      answer(exchange, 200, "{'position':" + epoch + "}");
+      answer(
+          exchange,
+          200,
+          "{'position':%s,'epoch':%d}".formatted(epoch, claimed.getOrDefault(source, 0)));
     } else if (Json.MAPPER.readTree(exchange.getRequestBody()).path("since").asInt()
         < epoch.get()) {
       answer(exchange, 409, problem(409, ",'fenced':true"));
     } else {
       duringClaim.run();
-      answer(exchange, 200, "{'epoch':" + epoch.incrementAndGet() + "}");
+      claimed.put(source, epoch.incrementAndGet());
+      answer(exchange, 200, "{'epoch':" + epoch + "}");
     }
   }
 
@@ -715,12 +715,7 @@ class NearwatchSinkTaskTest {
         continue;
       }
       sent.add(write);
-      if (!isFinalized && write.has("fence")) {
-        lines.append(
-            "{'error':{'status':400,'detail':'field \\'fence\\' is unknown; the fields are'}}\n");
-        continue;
-      }
-      boolean isFenced = isFinalized && !write.path("fence").asText().endsWith("@" + epoch);
+      boolean isFenced = !write.path("fence").asText().endsWith("@" + epoch);
       int refusal = isFenced ? 409 : hasRoom ? 0 : write.path("text").asInt();
       String error = "{'error':" + problem(refusal, ",'fenced':" + isFenced) + "}\n";
       lines.append(refusal == 0 ? "{'position':1}\n" : error);
@@ -729,9 +724,6 @@ class NearwatchSinkTaskTest {
   }
 
   private String answerCheck(int refusal) {
-    if (!isFinalized) {
-      return "{'error':{'status':400,'detail':'op must be post, put or withdraw, got check'}}";
-    }
     // The statuses 429 and 503 come of storing.
     return Set.of(0, 429, 503).contains(refusal)
         ? "{'checked':true}"

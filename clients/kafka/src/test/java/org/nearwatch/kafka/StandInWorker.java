@@ -9,7 +9,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
@@ -27,10 +26,8 @@ final class StandInWorker implements SinkTaskContext {
   final Map<TopicPartition, OffsetAndMetadata> group = new HashMap<>();
 
   final Map<TopicPartition, Long> rewinds = new HashMap<>();
-  final Map<TopicPartition, OffsetAndTimestamp> firstRecords = new HashMap<>();
   volatile KafkaException commitFailure;
   int listings;
-  private final Map<String, List<PartitionInfo>> cached = new HashMap<>();
 
   final MockConsumer<byte[], byte[]> consumer =
       new MockConsumer<>("earliest") {
@@ -57,18 +54,6 @@ final class StandInWorker implements SinkTaskContext {
         public Map<String, List<PartitionInfo>> listTopics(Duration wait) {
           listings++;
           return listTopics();
-        }
-
-        // A real consumer's answer can be minutes old.
-        @Override
-        public List<PartitionInfo> partitionsFor(String topic, Duration wait) {
-          return cached.computeIfAbsent(topic, this::partitionsFor);
-        }
-
-        @Override
-        public Map<TopicPartition, OffsetAndTimestamp> offsetsForTimes(
-            Map<TopicPartition, Long> times, Duration wait) {
-          return firstRecords;
         }
       };
 

@@ -101,11 +101,15 @@ final class Kafka implements AutoCloseable {
     }
   }
 
-  /** The connector of docs/kafka.md. A later line overrides one of its settings. */
+  /**
+   * The connector of docs/kafka.md, for this broker's topics. A later line overrides one of its
+   * settings.
+   */
   static String manualsSink(String url) throws IOException {
     String page = Files.readString(Programs.HOME.resolve("docs/kafka.md"));
     return page.split("```properties\n", -1)[1].split("```", -1)[0].replace(
-        "http://127.0.0.1:7700", url);
+            "http://127.0.0.1:7700", url)
+        + "nearwatch.partitions=4\ntasks.max=2\n";
   }
 
   static void kill(Process process) {
