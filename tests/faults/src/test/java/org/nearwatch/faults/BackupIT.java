@@ -28,7 +28,7 @@ class BackupIT {
     var phrases = new Phrases("first");
     long end;
     long highest;
-    try (var first = Cluster.start("backed-up", Cluster.RESTLESS + Cluster.FORGETFUL)) {
+    try (var first = Cluster.start("backed-up", Cluster.RESTLESS + Cluster.FORGETFUL + Cluster.NO_STORE)) {
       ledger.write(first, phrases.subscribes(600));
       while (first.answer("GET", "/v1/feed?after=0", "").statusCode() != 410) {
         ledger.write(first, phrases.posts(200));
@@ -99,7 +99,7 @@ class BackupIT {
     for (String node : forgotten) {
       run("rm", "-rf", dir.resolve(node));
     }
-    return new Cluster(dir, OTHER_PORT, Cluster.RESTLESS, 256, null);
+    return new Cluster(dir, OTHER_PORT, Cluster.RESTLESS + Cluster.NO_STORE, 256, null);
   }
 
   private static void assertRestored(

@@ -21,7 +21,10 @@ import java.util.function.Predicate;
 import org.nearwatch.faults.record.ApiJson;
 import org.nearwatch.faults.record.RandomGateways;
 
-/** A cluster of real processes on loopback, started by {@code nearwatch up}. */
+/**
+ * A cluster of real processes on loopback, started by {@code nearwatch up}. So it has a store,
+ * unless its options say {@link #NO_STORE}.
+ */
 final class Cluster implements AutoCloseable {
   /** The first of the tests' ports. They use 500. */
   static final int PORT = Integer.getInteger("faults.port", 17_000);
@@ -35,6 +38,8 @@ final class Cluster implements AutoCloseable {
   static final String FORGETFUL = " --set retention_bytes=200000";
 
   static final String SMALLEST = "--matchers 1 --routers 1 --gateways 1";
+
+  static final String NO_STORE = " --stores 0";
 
   final Path dir;
   final List<NodeProcess> nodes = new CopyOnWriteArrayList<>();
@@ -57,22 +62,11 @@ final class Cluster implements AutoCloseable {
         release, dir, PORT, layout(PORT, options), "ready http", "-Xms64m -Xmx256m", null);
   }
 
-  /** All others have a store only if their options ask for one. */
-  static Cluster withDefaultStores(String name, String options) throws Exception {
-    return new Cluster(
-        Programs.freshFolder(name),
-        PORT,
-        layout(PORT, options),
-        "ready http",
-        "-Xms64m -Xmx256m",
-        null);
-  }
-
   private static List<String> layout(int port, String options) {
     return List.of(("--port=" + port + " " + options).split(" "));
   }
 
-  /** The cluster file of eight nodes on the 80 ports from this one. */
+  /** The cluster file of eight nodes, with no store, on the 80 ports from this one. */
   static String description(int port, String settings) {
     return """
     {"version": 1, "settings": {%s}, "nodes": [
@@ -90,7 +84,12 @@ final class Cluster implements AutoCloseable {
             port + 60);
   }
 
-  /** Such a file at {@link #PORT}, with two store nodes on the next ports. */
+  /** The cluster file of ten nodes, with a store, on the 80 ports from {@link #PORT}. */
+  static String description() {
+    return withStores(description(PORT, ""), PORT + 6);
+  }
+
+  /** A file of eight nodes at {@link #PORT}, with two store nodes on the next ports. */
   static String withStores(String description) {
     return withStores(description, PORT + 80);
   }
@@ -129,13 +128,7 @@ final class Cluster implements AutoCloseable {
   }
 
   Cluster(Path dir, int port, String options, String jvm, Path keys) throws Exception {
-    this(
-        dir,
-        port,
-        layout(port, options.contains("--stores") ? options : options + " --stores 0"),
-        "ready http",
-        jvm,
-        keys);
+    this(dir, port, layout(port, options), "ready http", jvm, keys);
   }
 
   private Cluster(Path dir, int port, List<String> layout, String ready, String jvm, Path keys)

@@ -23,7 +23,7 @@ class GrowingLogIT {
   @Test
   void theNewNodesJoinOnceAllKnowThemAndTwoOldOnesCanThenBeLost() throws Exception {
     Path dir = Programs.freshFolder("growing-log");
-    String three = Cluster.description(Cluster.PORT, "");
+    String three = Cluster.description();
     Path file = Files.writeString(dir.resolve("description.json"), three);
     try (var cluster = Cluster.described(dir, file, Cluster.PORT)) {
       cluster.awaitHealthy();

@@ -19,7 +19,7 @@ class LostGroupIT {
 
   @Test
   void groupsAreRebuiltExactlyUnderLoadIfTheFeedIsWhole() throws Exception {
-    try (var cluster = Cluster.start("rebuilt", Cluster.RESTLESS);
+    try (var cluster = Cluster.start("rebuilt", Cluster.RESTLESS + Cluster.NO_STORE);
         var load = new Load(cluster)) {
       load.awaitService();
       List<NodeProcess> matchers = cluster.withRole("matcher");

@@ -13,7 +13,7 @@ class MovedLogIT {
   void theOthersFindItAndCanThenDoWithoutAnotherAndRestartOnTheirOldFile() throws Exception {
     Path dir = Programs.freshFolder("moved-log");
     Path file =
-        Files.writeString(dir.resolve("description.json"), Cluster.description(Cluster.PORT, ""));
+        Files.writeString(dir.resolve("description.json"), Cluster.description());
     try (var cluster = Cluster.described(dir, file, Cluster.PORT)) {
       cluster.awaitHealthy();
       move(cluster, Files.readString(file));

@@ -49,7 +49,7 @@ class OrchestratorIT {
         load.awaitService();
         NodeProcess leader = cluster.busiest("log");
         for (NodeProcess node : cluster.nodes) {
-          if (node.role.matches("log|matcher") && !node.equals(leader)) {
+          if (node.role.matches("log|matcher|store") && !node.equals(leader)) {
             replace(node);
           }
         }
@@ -62,7 +62,7 @@ class OrchestratorIT {
   }
 
   private Path describe() throws IOException {
-    JsonNode file = ApiJson.parse(Cluster.description(Cluster.PORT, ""));
+    JsonNode file = ApiJson.parse(Cluster.description());
     for (JsonNode node : file.required("nodes")) {
       String name = node.required("name").asText();
       addresses.put(name, "127.0.0.1");

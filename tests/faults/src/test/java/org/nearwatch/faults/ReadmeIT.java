@@ -23,7 +23,7 @@ class ReadmeIT {
     List<String> blocks = blocks(section);
     assertThat(blocks).as("subscribe; post and read; watch").hasSize(3);
 
-    try (var cluster = Cluster.withDefaultStores("read me", "--matchers 2")) {
+    try (var cluster = Cluster.start("read me", "--matchers 2")) {
       String printed = Programs.run(shell("exec 2>/dev/null\n" + blocks.get(0) + blocks.get(1)));
       List<JsonNode> reads =
           printed.lines().filter(line -> line.contains("\"since\"")).map(ApiJson::parse).toList();

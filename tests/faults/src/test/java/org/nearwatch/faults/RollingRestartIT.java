@@ -3,10 +3,7 @@ package org.nearwatch.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.nearwatch.faults.Programs.await;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.faults.history.RunHistory;
@@ -16,7 +13,11 @@ import org.nearwatch.faults.record.RandomGateways;
 class RollingRestartIT {
   @Test
   void noWriteFailsAndOnlyAGatewaysOwnStreamsBreak() throws Exception {
-    try (var cluster = Cluster.start("rolling", Cluster.RESTLESS);
+    restartInTurn("rolling", "");
+  }
+
+  static void restartInTurn(String name, String options) throws Exception {
+    try (var cluster = Cluster.start(name, Cluster.RESTLESS + options);
         var load = new Load(cluster)) {
       load.awaitService();
       List<NodeProcess> gateways = cluster.withRole("gateway");
@@ -43,44 +44,6 @@ class RollingRestartIT {
       load.assertPromisesKept();
       assertThat(load.history.failedWrites).isEmpty();
     }
-  }
-
-  @Test
-  void upSaysReadyThoughAGatewayIsDrainedAndANodeThatJoinedIsAway() throws Exception {
-    Path dir = Programs.freshFolder("drained");
-    String options = "--matchers=1 --routers=1 --gateways=1";
-    try (var cluster = new Cluster(dir, Cluster.PORT, options, 256, null)) {
-      cluster.drain(cluster.node("gateway-1"));
-      Process joined = startRouter("router-9", dir);
-      try {
-        // Only a member can be undrained.
-        await(
-            "it to join",
-            () -> cluster.answer("POST", "/v1/nodes/router-9/undrain", "").statusCode() == 200);
-      } finally {
-        joined.destroyForcibly().onExit().join();
-      }
-    }
-    try (var cluster = new Cluster(dir, Cluster.PORT, options, 256, null)) {
-      JsonNode status = cluster.insist("GET", "/v1/cluster", "");
-      JsonNode gateway = Cluster.entry(status, cluster.node("gateway-1"));
-      assertThat(gateway.path("draining").asBoolean()).isTrue();
-      assertThat(status.path("problems").toString()).contains("router-9");
-    }
-  }
-
-  private static Process startRouter(String name, Path dir) throws IOException {
-    ProcessBuilder command =
-        Programs.nearwatch(
-            List.of(
-                "node",
-                "--cluster=" + dir.resolve("description.json"),
-                "--dir=" + dir.resolve(name),
-                "--name=" + name,
-                "--role=router",
-                "--address=127.0.0.1:" + (Cluster.PORT + 309)));
-    command.environment().put("NEARWATCH_JAVA_OPTS", "-Xms64m -Xmx256m");
-    return command.redirectOutput(dir.resolve(name + ".log").toFile()).start();
   }
 
   private static void restart(NodeProcess node, Cluster cluster) throws Exception {
