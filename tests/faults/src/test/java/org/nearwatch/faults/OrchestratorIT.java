@@ -55,7 +55,7 @@ class OrchestratorIT {
         }
         replace(leader);
         load.awaitService();
-        cluster.awaitStatus("health", status -> status.path("healthy").asBoolean());
+        cluster.awaitHealthyWithOthers();
         load.assertPromisesKept();
       }
     }
