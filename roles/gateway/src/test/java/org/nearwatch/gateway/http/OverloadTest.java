@@ -142,7 +142,6 @@ class OverloadTest {
   @Test
   void aBatchThatSwellsPastTheWholeBudgetIsStoredInOrder() throws Exception {
     start(new Capacity(100, 3 << 20, 1 << 20));
-    cluster.stopClockWhileServerWorks();
     String line = "{\"op\":\"post\",\"lat\":0,\"lon\":0,\"text\":\"%s\"}\n";
     String three = line.formatted("ﷺ".repeat(1900)) + "x\n" + line.formatted("plain");
     var answers = client.post("/v1/batch", three.repeat(100)).expect(200).lines();
@@ -160,7 +159,6 @@ class OverloadTest {
   @Test
   void aBatchThatSwellsIsAnsweredInTimeWithItsLastLinesRefused() throws Exception {
     start(TestCluster.ROOMY);
-    cluster.stopClockWhileServerWorks();
     cluster.delayAnswersOfLog(600);
     String line = "{\"op\":\"post\",\"lat\":0,\"lon\":0,\"text\":\"" + "ﷺ".repeat(1900) + "\"}\n";
 
@@ -179,7 +177,6 @@ class OverloadTest {
   @Test
   void aBatchThatSwellsIsSentNoFurtherOnceAFullLogHasRefusedSome() throws Exception {
     start(TestCluster.ROOMY);
-    cluster.stopClockWhileServerWorks();
     cluster.fillLogDisks();
     String line = "{\"op\":\"post\",\"lat\":0,\"lon\":0,\"text\":\"" + "ﷺ".repeat(1900) + "\"}\n";
 

@@ -54,7 +54,8 @@ import org.nearwatch.testkit.SimWorld;
 
 /**
  * A real HTTP server in front of a simulated cluster: three log nodes and one matcher of one group.
- * A thread of its own moves the simulated clock, somewhat faster than the real one.
+ * A thread of its own moves the simulated clock, somewhat faster than the real one. It waits for
+ * the server's event loops, so their work takes no simulated time, however slow the machine.
  */
 final class TestCluster implements AutoCloseable {
   static final String ALLOWED_ORIGIN = "https://shop.example";
@@ -80,7 +81,7 @@ final class TestCluster implements AutoCloseable {
   private volatile boolean serving;
 
   /** Confined to the clock's thread. */
-  private boolean waitsForEventLoops;
+  private boolean waitsForEventLoops = true;
 
   TestCluster(Keys keys, Capacity capacity) throws IOException {
     this(keys, capacity, Settings.DEFAULTS);
@@ -200,11 +201,6 @@ final class TestCluster implements AutoCloseable {
     CompletableFuture.runAsync(() -> world.runFor(millis), tasks::add).join();
   }
 
-  /** From now on the server's own work takes no simulated time, however slow the machine. */
-  void stopClockWhileServerWorks() {
-    CompletableFuture.runAsync(() -> waitsForEventLoops = true, tasks::add).join();
-  }
-
   boolean isAwake() {
     return CompletableFuture.supplyAsync(() -> node.lateWrites().refusal(0) == null, tasks::add)
         .join();
@@ -253,7 +249,7 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
-  /** Keeps every event loop from its sockets until {@code over} completes. */
+  /** Keeps every event loop from its sockets until {@code over} completes. The clock runs on. */
   void holdEventLoops(CompletableFuture<?> over) {
     CompletableFuture.runAsync(() -> waitsForEventLoops = false, tasks::add).join();
     for (Executor loop : eventLoops) {
