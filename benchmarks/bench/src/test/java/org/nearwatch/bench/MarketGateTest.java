@@ -71,6 +71,16 @@ class MarketGateTest {
     }
   }
 
+  @Test
+  void noExpiryIsOwedForATimeOfWhichNoStatusTells() throws IOException {
+    try (var cluster = new StubCluster(Bug.LOSES_EXPIRIES)) {
+      cluster.hideExpiriesInFeed();
+      cluster.withholdStatusWhileWrittenTo();
+      Outcome outcome = bench("--shape=market" + SMALL, "--url=" + cluster.urls());
+      assertThat(outcome.text()).contains("gate ").doesNotContain("BROKEN expires");
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({
     "--shape=market, 4000000, 10000000, 100000, 60000, 300000",

@@ -63,6 +63,7 @@ final class StubCluster implements AutoCloseable {
   }
 
   private static final ObjectMapper JSON = new ObjectMapper();
+  private static final long QUIET_NANOS = 1_000_000_000;
 
   /** A page of the feed may be shorter than was asked for. */
   private static final int PAGE_RECORDS = 300;
@@ -101,6 +102,8 @@ final class StubCluster implements AutoCloseable {
   private final Map<String, ObjectNode> posts = new LinkedHashMap<>();
   private final Queue<Expiry> expiries = new PriorityQueue<>(Comparator.comparing(Expiry::due));
   private volatile boolean feedShowsExpiries = true;
+  private volatile boolean statusWaitsForQuiet;
+  private volatile long writtenNanos;
   private int batchesWhileWatched;
   private int sweptPosts;
   private volatile boolean watched;
@@ -123,6 +126,11 @@ final class StubCluster implements AutoCloseable {
     feedShowsExpiries = false;
   }
 
+  /** As in a restart of all machines: no status is given for a while, and then a healthy one. */
+  void withholdStatusWhileWrittenTo() {
+    statusWaitsForQuiet = true;
+  }
+
   String urls() {
     return gateways.stream()
         .map(g -> "http://127.0.0.1:" + g.getAddress().getPort())
@@ -136,6 +144,15 @@ final class StubCluster implements AutoCloseable {
       if (path.equals("/v1/watch")) {
         watch(exchange, JSON.readTree(body));
         return;
+      }
+      if (!body.isEmpty()) {
+        writtenNanos = System.nanoTime();
+      }
+      while (statusWaitsForQuiet
+          && watched
+          && path.equals("/v1/cluster")
+          && System.nanoTime() - writtenNanos < QUIET_NANOS) {
+        Thread.sleep(50);
       }
       Answer answer =
           answer(

@@ -1,5 +1,7 @@
 package org.nearwatch.bench.check;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +25,12 @@ final class ExpiryCheck {
   /** How late an expiry may be in a healthy cluster. */
   private static final int PROMISED_MILLIS = 2000;
 
+  private record Span(int fromMillis, int toMillis) {}
+
   private final Departures departures;
-  private final List<ClusterSample> unhealthy;
+
+  /** Times for which the samples vouch that the cluster was healthy. */
+  private final List<Span> healthy = new ArrayList<>();
 
   /** For a position, a time before which the feed cannot have reached it. */
   private final NavigableMap<Long, Integer> notBefore = new TreeMap<>(Map.of(0L, 0));
@@ -34,11 +40,29 @@ final class ExpiryCheck {
 
   ExpiryCheck(AckLedger ledger, Departures departures, List<ClusterSample> samples) {
     this.departures = departures;
-    unhealthy = samples.stream().filter(sample -> !sample.healthy()).toList();
+    noteHealth(samples);
     int latest = 0;
     for (Stored run : ledger.runs()) {
       latest = Math.max(latest, run.dueMillis());
       notBefore.put(run.position(), latest);
+    }
+  }
+
+  /**
+   * An answer vouches for no more than the promised time before it. So a longer gap, as when every
+   * gateway is frozen, says nothing. Nor does the time before the first answer or after the last.
+   */
+  private void noteHealth(List<ClusterSample> samples) {
+    boolean wasHealthy = false;
+    for (ClusterSample sample :
+        samples.stream().sorted(Comparator.comparingInt(ClusterSample::millis)).toList()) {
+      if (sample.healthy()) {
+        boolean goesOn =
+            wasHealthy && sample.millis() - healthy.getLast().toMillis() <= PROMISED_MILLIS;
+        int from = goesOn ? healthy.removeLast().fromMillis() : sample.millis();
+        healthy.add(new Span(from, sample.millis()));
+      }
+      wasHealthy = sample.healthy();
     }
   }
 
@@ -69,9 +93,12 @@ final class ExpiryCheck {
       return false;
     }
     int heldMillis = notBefore.floorEntry(departure.position() - 1).getValue();
-    int since = heldMillis - PROMISED_MILLIS - departures.slackMillis();
-    return departure.dueMillis() < since
-        && unhealthy.stream().noneMatch(at -> at.millis() >= since && at.millis() <= heldMillis);
+    return healthy.stream()
+        .anyMatch(
+            span ->
+                Math.min(span.toMillis(), heldMillis)
+                        - Math.max(span.fromMillis(), departure.dueMillis())
+                    > PROMISED_MILLIS + departures.slackMillis());
   }
 
   private static Stream<Shown> shown(TrueHistory truth, List<StreamView> watches) {
