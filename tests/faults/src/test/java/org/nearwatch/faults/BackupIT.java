@@ -28,7 +28,8 @@ class BackupIT {
     var phrases = new Phrases("first");
     long end;
     long highest;
-    try (var first = Cluster.start("backed-up", Cluster.RESTLESS + Cluster.FORGETFUL + Cluster.NO_STORE)) {
+    try (var first =
+        Cluster.start("backed-up", Cluster.RESTLESS + Cluster.FORGETFUL + Cluster.NO_STORE)) {
       ledger.write(first, phrases.subscribes(600));
       while (first.answer("GET", "/v1/feed?after=0", "").statusCode() != 410) {
         ledger.write(first, phrases.posts(200));

@@ -24,7 +24,8 @@ class FullMatchersIT {
   @Test
   void fullMatchersRefuseSubscribesSurviveALossAndARestartAndTakeMoreOnceThereIsRoom()
       throws Exception {
-    try (var cluster = Cluster.start("full", "--matchers 3 --routers 1 --gateways 2" + Cluster.NO_STORE)) {
+    try (var cluster =
+        Cluster.start("full", "--matchers 3 --routers 1 --gateways 2" + Cluster.NO_STORE)) {
       await("a refusal for room", () -> offerMore(cluster).contains("heaps are full"));
       assertThat(ids).hasSizeGreaterThan(80_000);
       assertThat(batch(cluster, subscribes(0)))

@@ -12,8 +12,7 @@ class MovedLogIT {
   @Test
   void theOthersFindItAndCanThenDoWithoutAnotherAndRestartOnTheirOldFile() throws Exception {
     Path dir = Programs.freshFolder("moved-log");
-    Path file =
-        Files.writeString(dir.resolve("description.json"), Cluster.description());
+    Path file = Files.writeString(dir.resolve("description.json"), Cluster.description());
     try (var cluster = Cluster.described(dir, file, Cluster.PORT)) {
       cluster.awaitHealthy();
       move(cluster, Files.readString(file));

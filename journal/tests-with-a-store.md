@@ -1,0 +1,21 @@
+# Fault tests with a store, and on busy cores
+
+## The problem
+
+`up` starts a store, but the tests' `Cluster` added `--stores 0`, so about half of the real-process classes never met one. Several also asserted the machine's speed.
+
+## What the store found
+
+We expected bugs, and found none. Nineteen classes or cases were run once with two store nodes, each on three cores of a 32-core machine at a load of 55 to 120. Eighteen passed.
+`FullMatchersIT` failed on its first figure, over 80,000 subscriptions in 256 MiB, which is that of subscriptions without spares. It stays without a store.
+Most of these loads only add posts, so edits, withdrawals and expiries under faults still rest on the classes that had a store before.
+
+The longest were `CrashIT` (412 s, and now split), `OrchestratorIT` (326), `BadDiskIT` (273), `BackupIT` (234) and `AimedKillsIT` (222).
+
+## Waiting for health
+
+| Option | For and against |
+|---|---|
+| Wait longer | Cores that cannot keep up never will |
+| Pause the load | It holds on any machine. But nodes would then catch up at rest, and the bugs are in catching up under load |
+| **Halve the load every 20 s, to a sixteenth** | Chosen. A machine that keeps up runs the same test as before, and a cluster that is never healthy while written to still fails |
