@@ -19,3 +19,8 @@ The longest were `CrashIT` (412 s, and now split), `OrchestratorIT` (326), `BadD
 | Wait longer | Cores that cannot keep up never will |
 | Pause the load | It holds on any machine. But nodes would then catch up at rest, and the bugs are in catching up under load |
 | **Halve the load every 20 s, to a sixteenth** | Chosen. A machine that keeps up runs the same test as before, and a cluster that is never healthy while written to still fails |
+
+## "No call fails"
+
+The product gives up on a write after 4 s, so a stalled disk failed `RollingRestartIT` and `FloodIT`. They now bear time-outs only, and `RestartInTurnTest` bears nothing, in simulated time.
+The price is that the simulation has no Ratis: a real handover that became slower than 4 s shows only with `-Dfaults.quiet=true`.

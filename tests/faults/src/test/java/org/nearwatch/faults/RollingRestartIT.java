@@ -9,10 +9,10 @@ import org.junit.jupiter.api.Test;
 import org.nearwatch.faults.history.RunHistory;
 import org.nearwatch.faults.record.RandomGateways;
 
-/** An upgrade: every node is stopped with SIGTERM and started again, one at a time. */
+/** An upgrade: every node is stopped with SIGTERM and started again, one at a time. That no write even runs out of time is shown by {@code RestartInTurnTest}, in simulated time. */
 class RollingRestartIT {
   @Test
-  void noWriteFailsAndOnlyAGatewaysOwnStreamsBreak() throws Exception {
+  void noWriteIsRefusedOrCutOffAndOnlyAGatewaysOwnStreamsBreak() throws Exception {
     restartInTurn("rolling", "");
   }
 
@@ -42,7 +42,7 @@ class RollingRestartIT {
         load.awaitService();
       }
       load.assertPromisesKept();
-      assertThat(load.history.failedWrites).isEmpty();
+      Load.assertAtWorstLate(load.history.failedWrites);
     }
   }
 

@@ -154,6 +154,7 @@ final class Sellers {
     call(
         gateway -> {
           if (gateway.write(writes, outcomes -> answered(batch, outcomes)) != null) {
+            trace.count("put: refused as a whole");
             batch.forEach(sent -> sent.chances--);
           }
         });

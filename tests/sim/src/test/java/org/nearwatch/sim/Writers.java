@@ -221,6 +221,7 @@ final class Writers {
         dice.any(cluster.all(Role.GATEWAY)),
         gateway -> {
           if (gateway.write(writes, outcomes -> answered(batch, outcomes)) != null) {
+            trace.count("write: refused as a whole");
             batch.forEach(this::refused);
           }
         });
