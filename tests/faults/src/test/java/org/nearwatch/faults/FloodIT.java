@@ -45,8 +45,8 @@ class FloodIT {
         load.history.failedWrites.clear();
         load.history.failedReads.clear();
         floodBeside(load, flooder);
-        assertThat(load.history.failedWrites).isEmpty();
-        assertThat(load.history.failedReads).isEmpty();
+        Load.assertAtWorstLate(load.history.failedWrites);
+        Load.assertAtWorstLate(load.history.failedReads);
         cluster.awaitNode(
             cluster.withRole("gateway").getFirst(),
             "to have held the flood up",

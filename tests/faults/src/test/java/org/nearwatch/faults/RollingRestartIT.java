@@ -9,7 +9,10 @@ import org.junit.jupiter.api.Test;
 import org.nearwatch.faults.history.RunHistory;
 import org.nearwatch.faults.record.RandomGateways;
 
-/** An upgrade: every node is stopped with SIGTERM and started again, one at a time. That no write even runs out of time is shown by {@code RestartInTurnTest}, in simulated time. */
+/**
+ * An upgrade: every node is stopped with SIGTERM and started again, one at a time. That no write
+ * even runs out of time is shown by {@code RestartInTurnTest}, in simulated time.
+ */
 class RollingRestartIT {
   @Test
   void noWriteIsRefusedOrCutOffAndOnlyAGatewaysOwnStreamsBreak() throws Exception {
