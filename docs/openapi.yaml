@@ -697,7 +697,7 @@ components:
     Seen:
       name: Nearwatch-Seen
       in: header
-      description: A position that the feed had reached before the first try that may have been stored, or 0. A put or withdrawal with a key needs it.
+      description: A position that the feed had reached before the first try that may have been stored, or 0. Every write but an unsubscribe needs it, except on a trial cluster.
       schema: { $ref: "#/components/schemas/Position" }
     Fence:
       name: Nearwatch-Fence
@@ -764,7 +764,7 @@ components:
       description: The feed is far past Nearwatch-Seen. Nothing was stored.
       content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
     Undated:
-      description: Nearwatch-Seen is missing from a put or withdrawal with a key, or from any write where the cluster has require_seen. Nothing was stored.
+      description: Nearwatch-Seen is missing, or a put or withdrawal with no key could be a late repeat. Nothing was changed.
       content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
     Gone:
       description: Unsubscribed, given up as lost, or older than the retained feed.

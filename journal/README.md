@@ -187,7 +187,8 @@ The rest is by subject: [the whole system](#the-whole-system),
 - [gateway-takeover](gateway-takeover.md): Taking over from a lost gateway, and returning cold. **Partly superseded** by [delivery-cuts-and-credit](delivery-cuts-and-credit.md), for pacing first results.
 - [unread-budget](unread-budget.md): Past the budget for unread events, close rather than wait.
 - [write-path-trims](write-path-trims.md): What the parser, imports and `status` could do without.
-- [undated-tries](undated-tries.md): Why a late try without a date cannot be told from a new write, and the setting that refuses it.
+- [undated-tries](undated-tries.md): Why a late try without a date cannot be told from a new write, and why dates are now required.
+- [keyless-writes](keyless-writes.md): How the log withholds a late repeat of a put or withdrawal that has no key.
 - [gateway-warm-up](gateway-warm-up.md): The first try at warming up a restarted gateway. **Superseded** by [gateway-takeover](gateway-takeover.md).
 
 ## Words and posts

@@ -36,3 +36,16 @@ A late `POST` now [takes its live twin's place](bug-post-shows-both-versions.md)
 Answering 428 to every undated `POST` with an `id`, as to a keyed `PUT`, would stop every program that follows the first example of any release. `require_seen` does that for those who want it.
 
 **Looked at again,** for the part that the store can see. It could answer a `POST` that equals its live twin as a duplicate. That spares one alert, and none of the losses: after an edit or a withdrawal, the late try is byte for byte a seller who lists the old version again. It would also stop a deliberate repeat from alerting, so nothing was changed.
+
+## 0.6.0: dates are the rule
+
+A loss under default settings is a fault, so the third row of the table won and `require_seen` is gone. Only a cluster that `up` starts with no file and no keys takes undated writes, and only until its feed has filled half the window.
+Until then the log has forgotten nothing, so no try can be too old. Half is the margin that a date has too. Positions that a restore leapt over are not counted.
+
+| option | why not |
+|---|---|
+| The same rule on every cluster | A program would pass its tests, and be refused all at once weeks later |
+| Also while the window reaches back a day | A try that is held for longer, as by a suspended laptop, is still doubled. It needs a clock for the oldest key too, and helps only a trial with 8 million positions |
+| Dates everywhere | The README's first `curl` would need a header |
+
+A cluster file's `require_seen` is ignored and not refused, since folders and backups of 0.5.0 may carry it. The known bug's test now passes. `anUndatedTryIsANewWriteOnceItsIdIsForgotten` asserted the fault, and went.

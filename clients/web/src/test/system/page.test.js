@@ -21,7 +21,7 @@ test("the page", async (t) => {
 
   /** Calls the gateway that the page does not use. */
   async function call(method, path, data) {
-    const headers = { authorization: `Bearer ${token("operate")}` };
+    const headers = { authorization: `Bearer ${token("operate")}`, "nearwatch-seen": "0" };
     const answer = await page.request.fetch(cluster.gateways[1] + path, { method, headers, data });
     return { status: answer.status(), ...(await answer.json()) };
   }

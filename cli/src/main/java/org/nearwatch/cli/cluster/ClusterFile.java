@@ -185,8 +185,11 @@ record ClusterFile(
     return Objects.requireNonNullElse(origins, List.of());
   }
 
+  /** Folders and backups of 0.5.0 may name {@code require_seen}, which is now the rule. */
   Map<String, Long> givenSettings() {
-    return Objects.requireNonNullElse(settings, Map.of());
+    Map<String, Long> given = new TreeMap<>(Objects.requireNonNullElse(settings, Map.of()));
+    given.remove("require_seen");
+    return given;
   }
 
   ClusterSpec toSpec() {

@@ -53,7 +53,7 @@ public final class DemoCommand implements Callable<Integer> {
     Path dir = Files.createTempDirectory("nearwatch-demo");
     Path description = dir.resolve("description.json");
     ClusterFile.writeJson(description, file);
-    NodeProcesses processes = new NodeProcesses(dir, description, null);
+    NodeProcesses processes = new NodeProcesses(dir, description, null, /* isTrial= */ true);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> clearUp(processes, dir)));
     processes.start(cluster.nodes().stream().filter(node -> !node.equals(gateway)).toList());
 
@@ -61,7 +61,7 @@ public final class DemoCommand implements Callable<Integer> {
     DemoTraffic traffic = new DemoTraffic(Nearwatch.at(url).connect());
     var buttons = new DemoButtons(traffic, processes, cluster.withRole(Role.MATCHER));
     Path gatewayDir = Files.createDirectory(dir.resolve(gateway.name()));
-    new Wiring(cluster, gateway, gatewayDir, null, List.of()).start(DemoCommand::stop, buttons);
+    new Wiring(cluster, gateway, gatewayDir, null, List.of(), /* isTrial= */ true).start(DemoCommand::stop, buttons);
     Machine.awaitHealthy(url, null, processes);
     System.out.println("ready " + url);
     System.err.println("Open that address in a browser. Ctrl-C ends the demo.");

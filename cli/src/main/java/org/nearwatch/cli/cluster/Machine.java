@@ -47,7 +47,7 @@ final class Machine {
     Durably.createPrivate(dir);
     ClusterFile.writeJson(description, file);
     Files.deleteIfExists(dir.resolve(CarriedSettings.RESTORED));
-    NodeProcesses processes = start(dir, description, cluster, cluster.nodes(), keys);
+    NodeProcesses processes = start(dir, description, cluster, cluster.nodes(), keys, /* isTrial= */ keys == null);
     System.err.println(
         cluster.withRole(Role.MATCHER).size() == 1
             ? "With one matcher, each group has a single copy."
@@ -73,7 +73,7 @@ final class Machine {
     }
     share.forEach(node -> OwnAddress.HERE.check(node, cluster.nodes()));
     check(share, keys);
-    start(dir, description, cluster, share, keys);
+    start(dir, description, cluster, share, keys, /* isTrial= */ false);
     return share.stream().map(NodeSpec::name).toList();
   }
 
@@ -96,9 +96,9 @@ final class Machine {
   }
 
   private static NodeProcesses start(
-      Path dir, Path description, ClusterSpec cluster, List<NodeSpec> nodes, @Nullable Path keys)
+      Path dir, Path description, ClusterSpec cluster, List<NodeSpec> nodes, @Nullable Path keys, boolean isTrial)
       throws IOException {
-    NodeProcesses processes = new NodeProcesses(dir, description, keys);
+    NodeProcesses processes = new NodeProcesses(dir, description, keys, isTrial);
     Runtime.getRuntime().addShutdownHook(new Thread(processes::stop));
     processes.start(nodes);
     list(dir, new Manifest(urls(cluster, keys), processes.listings()));

@@ -32,10 +32,12 @@ final class NodeProcesses {
   private final Path dir;
   private final Path description;
   private final @Nullable Path keys;
+  private final boolean isTrial;
   private final List<Child> children = new CopyOnWriteArrayList<>();
   private volatile boolean stopping;
 
-  NodeProcesses(Path dir, Path description, @Nullable Path keys) {
+  NodeProcesses(Path dir, Path description, @Nullable Path keys, boolean isTrial) {
+    this.isTrial = isTrial;
     this.dir = dir.toAbsolutePath().normalize();
     this.description = description.toAbsolutePath().normalize();
     this.keys = keys == null ? null : keys.toAbsolutePath().normalize();
@@ -53,6 +55,9 @@ final class NodeProcesses {
       command.addAll(List.of("--name", node.name(), "--dir", nodeDir.toString()));
       if (keys != null) {
         command.addAll(List.of("--keys", keys.toString()));
+      }
+      if (isTrial && node.role() == Role.GATEWAY) {
+        command.add("--trial");
       }
       Process process =
           new ProcessBuilder(command)

@@ -42,9 +42,11 @@ import org.slf4j.LoggerFactory;
 /**
  * Joins one role's logic to the real clock, network and disk. Stopping needs no steps, since every
  * node must survive a crash; a gateway only answers what it owes first.
+ *
+ * @param isTrial whether it is of a cluster that was started with no cluster file and no keys
  */
 record Wiring(
-    ClusterSpec cluster, NodeSpec self, Path dir, @Nullable Keys keys, List<String> origins) {
+    ClusterSpec cluster, NodeSpec self, Path dir, @Nullable Keys keys, List<String> origins, boolean isTrial) {
 
   void start(Consumer<Throwable> fatal, @Nullable DemoControls demo) throws IOException {
     RestoreCommand.requireFinished(dir);
@@ -141,7 +143,13 @@ record Wiring(
   private Node boot(Env env) {
     return switch (self.role()) {
       case LOG -> RaftLogNode.start(env, cluster, self, dir, keys);
-      case GATEWAY -> new GatewayNode(env, cluster, self);
+      case GATEWAY -> {
+        GatewayNode gateway = new GatewayNode(env, cluster, self);
+        if (isTrial) {
+          gateway.lateWrites().allowTrial();
+        }
+        yield gateway;
+      }
       case ROUTER -> new RouterNode(env, cluster, self);
       case MATCHER ->
           new MatcherNode(

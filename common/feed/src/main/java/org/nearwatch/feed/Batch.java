@@ -98,6 +98,9 @@ final class Batch {
     if (status == Status.REJECTED && isSubscribe(write) && !closed.groups().isEmpty()) {
       return new Outcome(closed.status(), 0, null, closed.reason());
     }
+    if (effect != null && !write.isKeyed() && Edit.wasWithheld(write.record(), effect)) {
+      return new Outcome(Status.WITHHELD, at, null);
+    }
     return new Outcome(status, at, key, "", effect);
   }
 

@@ -17,8 +17,8 @@ import org.nearwatch.core.wire.WireWriter;
  * holds the retry key, and is answered for like any other.
  *
  * <pre>
- *   kind  leads:1  readAt  whether it has an id  [idKey:8 idCheck:8]  kept  count  remove ...  post
- *   [renewal]
+ *   kind  leads:1  readAt  how many of the next two follow:1  [idKey:8 idCheck:8]  [content:8]
+ *   kept  count  remove ...  post  [renewal]
  * </pre>
  *
  * @param readAt the position at which the store's answer was true
@@ -30,6 +30,8 @@ import org.nearwatch.core.wire.WireWriter;
  * @param kept the position of the live post, if the edit leaves that as it is; otherwise 0
  * @param removes oldest first
  * @param renewal a {@link Renewal} of the kept post
+ * @param content if its sender gave no key, a hash of the id and fields, by which the log withholds
+ *     a late repeat; otherwise 0
  */
 public record Edit(
     long readAt,
@@ -38,7 +40,11 @@ public record Edit(
     long kept,
     List<byte[]> removes,
     byte @Nullable [] post,
-    byte @Nullable [] renewal) {
+    byte @Nullable [] renewal,
+    long content) {
+  /** The format level from which an edit may have a {@code content}. */
+  public static final int CONTENT_LEVEL = 3;
+
   /** The format level from which there are renewals and reposts. */
   public static final int LEVEL = 2;
 
@@ -64,7 +70,29 @@ public record Edit(
       long kept,
       List<byte[]> removes,
       byte @Nullable [] post) {
-    this(readAt, id, leads, kept, removes, post, null);
+    this(readAt, id, leads, kept, removes, post, null, 0);
+  }
+
+  public Edit renewing(byte @Nullable [] keptPost) {
+    return new Edit(readAt, id, leads, kept, removes, post, keptPost, content);
+  }
+
+  public Edit knownBy(long hash) {
+    return new Edit(readAt, id, leads, kept, removes, post, renewal, hash);
+  }
+
+  /** Whether it asks for a post or a remove. */
+  public boolean changesAnything() {
+    return post != null || !removes.isEmpty();
+  }
+
+  /** Whether the log has only noted an edit, since it could be a late repeat. */
+  static boolean wasWithheld(byte[] record, Effect effect) {
+    if (effect.changed()) {
+      return false;
+    }
+    Edit edit = read(record, 0, record.length);
+    return edit.content != 0 && edit.changesAnything();
   }
 
   /** Removes posts that have expired, or whose id has a newer one. */
@@ -92,9 +120,12 @@ public record Edit(
 
   byte[] toRecord(byte kind) {
     WireWriter out = new WireWriter(64 + (post == null ? 0 : post.length));
-    out.u8(kind).bool(leads).varint(readAt).bool(id != null);
+    out.u8(kind).bool(leads).varint(readAt).u8(id == null ? 0 : content == 0 ? 1 : 2);
     if (id != null) {
       out.i64(id.key).i64(id.check);
+    }
+    if (content != 0) {
+      out.i64(content);
     }
     out.varint(kept).list(removes, (remove, _) -> out.bytes(remove));
     out.bytes(post == null ? new byte[0] : post);
@@ -106,12 +137,15 @@ public record Edit(
     WireReader in = new WireReader(data, at + 1, length - 1);
     boolean leads = in.bool();
     long readAt = in.varlong();
-    Name id = in.bool() ? new Name(in.i64(), in.i64()) : null;
+    int names = in.u8();
+    Name id = names > 0 ? new Name(in.i64(), in.i64()) : null;
+    long content = names > 1 ? in.i64() : 0;
     long kept = in.varlong();
     List<byte[]> removes = in.list(WireReader::bytes);
     byte[] post = in.bytes();
     byte[] renewal = in.hasMore() ? in.bytes() : null;
     boolean sound = !in.hasMore() && kept >= 0 && kept <= readAt;
+    sound &= names < 2 || (names == 2 && content != 0 && data[at] == Records.EDIT);
     sound &=
         renewal == null
             || (Renewal.is(renewal, 0, renewal.length) && Renewal.post(renewal, 0) == kept);
@@ -129,7 +163,7 @@ public record Edit(
     if (!sound || (id == null && (kept > 0 || post.length > 0))) {
       throw new MalformedException("an edit contradicts itself");
     }
-    return new Edit(readAt, id, leads, kept, removes, post.length == 0 ? null : post, renewal);
+    return new Edit(readAt, id, leads, kept, removes, post.length == 0 ? null : post, renewal, content);
   }
 
   /** Throws {@link MalformedException} unless the bytes are a write that a log may be sent. */

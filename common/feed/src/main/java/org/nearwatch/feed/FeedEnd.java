@@ -1,5 +1,8 @@
 package org.nearwatch.feed;
 
+import java.util.List;
+import org.nearwatch.core.plan.Losses;
+
 /**
  * What a writer has heard of the feed's end, held against the retry window. A try that is stored a
  * window after it was sent may double a retry that the log has forgotten. No clock shows that in a
@@ -36,6 +39,12 @@ public final class FeedEnd {
   /** Whether a try comes too late, given a position that the feed had reached when it was sent. */
   public boolean isLongAfter(long seen) {
     return seen < Math.min(position - remembered() / 2, sampleBefore);
+  }
+
+  /** Whether a try is in time whenever it was sent. The positions in gaps fill no window. */
+  public boolean reachesStart(List<Losses.Gap> gaps) {
+    long skipped = gaps.stream().mapToLong(gap -> gap.before() - gap.after() - 1).sum();
+    return forgotten == 0 && position - skipped <= window / 2;
   }
 
   /** A window that was widened brings back no key, so it takes a while to fill. */

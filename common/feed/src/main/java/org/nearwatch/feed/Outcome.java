@@ -7,7 +7,8 @@ import org.nearwatch.core.record.SubscriptionKey;
  * What became of one write.
  *
  * @param position where it stands, or where the first write with its retry key does. If it is
- *     {@link Status#FENCED}, the feed's end, or for a claim its source's epoch. Otherwise 0
+ *     {@link Status#FENCED}, the feed's end, or for a claim its source's epoch. If it is {@link
+ *     Status#WITHHELD}, that of its note. Otherwise 0
  * @param key of a subscribe that is stored or a duplicate; otherwise null
  * @param reason why it was {@link Status#REFUSED}, {@link Status#UNSERVED} or {@link
  *     Status#DISK_FULL}, in words for its sender; otherwise empty
@@ -50,6 +51,8 @@ public record Outcome(
     OVER_SHARE,
     /** Its {@link WriteFence} does not hold. Nothing was stored. */
     FENCED,
+    /** An edit with no key that could be a late repeat, and would undo a write. Nothing changed. */
+    WITHHELD,
     /** No leader answered in time. It may have been stored, or may yet be. */
     UNKNOWN
   }

@@ -19,8 +19,12 @@ public final class Write {
 
   private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(Bytes::sha256);
 
-  /** What a {@code PUT} or a {@code DELETE} asks for. */
-  public record Draft(byte[] id, Edit.Name name, byte @Nullable [] post) {}
+  /**
+   * What a {@code PUT} or a {@code DELETE} asks for.
+   *
+   * @param content see {@link Edit#content}
+   */
+  public record Draft(byte[] id, Edit.Name name, byte @Nullable [] post, long content) {}
 
   private final byte[] record;
   private final boolean keyed;
@@ -133,7 +137,15 @@ public final class Write {
     Edit.Name name = nameOf(Records.POST, id);
     byte[] never = new Edit(Edit.UNREAD, name, false, 0, List.of(), null).toRecord();
     var write = new Write(never, retryKey, content, never);
-    write.draft = new Draft(id, name, post);
+    write.draft = new Draft(id, name, post, 0);
+    return write;
+  }
+
+  /** The same for a write with no key, which may be a proxy's repeat. */
+  public static Write keylessDraft(byte[] id, byte @Nullable [] post, byte[] content) {
+    Write write = draft(id, post, null, content);
+    long hash = Bytes.getLong(SHA_256.get().digest(content), 0) | 1;
+    write.draft = new Draft(id, nameOf(Records.POST, id), post, hash);
     return write;
   }
 
@@ -157,7 +169,7 @@ public final class Write {
     byte[] id = Records.id(record, 0, record.length);
     return id.length == 0
         ? null
-        : new Draft(id, keyed ? new Edit.Name(key, check) : nameOf(Records.POST, id), record);
+        : new Draft(id, keyed ? new Edit.Name(key, check) : nameOf(Records.POST, id), record, 0);
   }
 
   /** The record that it would add to the feed: a draft's post if it has one, or else its own. */
@@ -177,7 +189,7 @@ public final class Write {
   /** The same write of a post, and so a retry of this one, with another {@link #subject}. */
   public Write withPost(byte[] post) {
     var other = new Write(this, draft == null ? post : record, check);
-    other.draft = draft == null ? null : new Draft(draft.id, draft.name, post);
+    other.draft = draft == null ? null : new Draft(draft.id, draft.name, post, draft.content);
     other.secondAsk = secondAsk == null ? null : secondAsk.withPost(post);
     return other;
   }

@@ -164,7 +164,7 @@ final class Editor {
     }
     long expiry = shortens ? sent : Math.max(sent, before);
     byte[] renewal = renews(old, expiry) ? Renewal.of(old.position(), draft.id(), expiry) : null;
-    return new Edit(readAt, draft.name(), leads, old.position(), List.of(), null, renewal);
+    return new Edit(readAt, draft.name(), leads, old.position(), List.of(), null).renewing(renewal);
   }
 
   private static boolean differInExpiryAlone(byte[] post, byte[] other) {
@@ -365,7 +365,8 @@ final class Editor {
       } else {
         Edit edit = edit(draft(index), live, readAt, index < run.size() - 1, beganMillis);
         lifeEnds.put(outcomes.size() + index, LifeEnd.of(draft(index), edit, live));
-        hold(index, edit, first);
+        boolean hasContent = plan.get().level() >= Edit.CONTENT_LEVEL;
+        hold(index, hasContent ? edit.knownBy(draft(index).content()) : edit, first);
       }
     }
 

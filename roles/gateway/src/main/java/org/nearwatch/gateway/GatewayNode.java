@@ -131,7 +131,6 @@ public final class GatewayNode implements Node {
     int listed = cluster.withRole(Role.GATEWAY).indexOf(self);
     writer = new FeedWriter(env, cluster.logAddresses());
     history = new HistoryGuard(loop, writer, this::dropResults);
-    lateWrites = new LateWrites(writer, cluster.settings().get(Setting.REQUIRE_SEEN) > 0);
     this.limits = limits;
     seat = listed >= 0 ? listed : loop.random().nextInt(1 << 16);
     trunks = new Trunks(env);
@@ -142,6 +141,7 @@ public final class GatewayNode implements Node {
     time = new TimeOfDay(loop);
     expiries = new Expiries(time, cluster.settings());
     plans = new PlanFollower(env, cluster.logAddresses(), this::follow, this::startOver);
+    lateWrites = new LateWrites(writer, plans::plan);
     roster = new RosterClient(env, cluster);
     editor =
         new Editor(

@@ -1,7 +1,9 @@
 package org.nearwatch.gateway;
 
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.feed.FeedEnd;
 import org.nearwatch.feed.FeedWriter;
@@ -18,21 +20,40 @@ public final class LateWrites {
   static final String PAUSED = "this gateway has just woken from a pause";
 
   private final FeedWriter writer;
-  private final boolean requiresDates;
+  private final Supplier<Plan> plan;
+  private boolean isTrial;
 
-  LateWrites(FeedWriter writer, boolean requiresDates) {
-    this.requiresDates = requiresDates;
+  LateWrites(FeedWriter writer, Supplier<Plan> plan) {
     this.writer = writer;
+    this.plan = plan;
+  }
+
+  /**
+   * Takes undated writes for as long as the log has forgotten nothing. That suits a first try with
+   * curl. A program in service would be refused all at once, and long after it was tested.
+   */
+  public void allowTrial() {
+    isTrial = true;
   }
 
   /** Why writes are refused whose sender has not dated them, or null. */
   public @Nullable Problem refusalOfUndated(List<Write> writes) {
-    if (requiresDates && writes.stream().anyMatch(LateWrites::canBeDoubled)) {
-      return undated("this write, since the cluster has require_seen");
+    if (writes.stream().noneMatch(LateWrites::canBeDoubled)) {
+      return null;
+    } else if (!isTrial) {
+      return undated("each write, or a late try could be stored twice");
+    } else if (writes.stream().anyMatch(write -> write.isKeyed() && write.draft() != null)) {
+      return undated("a put or withdrawal that has a key, or a late try could undo a newer write");
+    } else if (!writer.feedEnd().isKnown()) {
+      return noLeader();
     }
-    return writes.stream().anyMatch(write -> write.isKeyed() && write.draft() != null)
-        ? undated("a put or withdrawal that has a key, or a late try could undo a newer write")
-        : null;
+    return writer.feedEnd().reachesStart(plan.get().losses().gaps())
+        ? null
+        : undated("each write now that the feed has filled half the retry window");
+  }
+
+  private static Problem noLeader() {
+    return Problem.unavailable(GatewayNode.NO_LEADER + "; nothing was stored");
   }
 
   private Problem undated(String write) {
@@ -66,7 +87,7 @@ public final class LateWrites {
       return paused;
     }
     if (!end.isKnown()) {
-      return Problem.unavailable(GatewayNode.NO_LEADER + "; nothing was stored");
+      return noLeader();
     }
     String detail =
         "the feed is far past Nearwatch-Seen, so this try may have been held up, and stored"

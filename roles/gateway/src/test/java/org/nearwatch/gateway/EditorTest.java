@@ -109,6 +109,56 @@ class EditorTest {
   }
 
   @Test
+  void aKeylessRepeatUndoesNoLaterWriteOfAnyKind() {
+    var gateway = atThirdLevel();
+    for (boolean keyed : new boolean[] {false, true}) {
+      for (int kind = 0; kind < 4; kind++) {
+        String id = "a" + keyed + kind;
+        String first = kind == 0 ? withdraw(id) : put(id, "one");
+        String later = kind == 1 ? withdraw(id) : put(id, "two");
+        if (kind == 3) {
+          later = later.replace("'put'", "'post'");
+        } else if (keyed) {
+          later = later.replace("{", "{'key':'" + id + "',");
+        }
+        gateway.run(first);
+        gateway.run(first);
+        gateway.run(later);
+        var standing = List.copyOf(live.keySet());
+
+        assertThat(gateway.run(first, first)).allMatch(each -> each.equals("428"));
+        assertThat(live.keySet()).containsExactlyElementsOf(standing);
+        gateway.run(first.replace("{", "{'key':'meant " + id + "',"));
+        assertThat(List.copyOf(live.keySet())).isNotEqualTo(standing);
+        assertThat(gateway.run(first)).as("it changes nothing").noneMatch(each -> each.equals("428"));
+      }
+    }
+  }
+
+  @Test
+  void aKeylessPutBringsBackAnExpiredPostUnlessThatWasWithdrawnToo() {
+    var gateway = atThirdLevel();
+    gateway.run(put("a", "one"), put("b", "one"));
+    var removes =
+        live.entrySet().stream()
+            .map(post -> Removal.of(post.getKey(), post.getValue(), Removal.Reason.EXPIRED))
+            .toList();
+    log.append(List.of(new Write(Edit.sweep(end, removes).toRecord(), null)));
+    gateway.run(withdraw("b").replace("{", "{'key':'k',"));
+
+    List<String> answers = gateway.run(put("b", "one"), put("a", "one"));
+
+    assertThat(answers.getFirst()).contains("428");
+    assertThat(live).hasSize(1);
+  }
+
+  private Gateway atThirdLevel() {
+    raiseLevel();
+    log.propose(new PlanChange(plan.version(), List.of(new Step.SetLevel(Edit.CONTENT_LEVEL))));
+    return new Gateway(1);
+  }
+
+  @Test
   void onlyAReplacementAtTheThirdLevelCarriesTheOldAttributes() {
     var gateway = new Gateway(1);
     String priced = put("a", "one").replace("{", "{'attributes':{'price':9},");

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
+import org.nearwatch.core.plan.Plan;
 import org.nearwatch.feed.Write;
 import org.nearwatch.log.Samples;
 import org.nearwatch.log.SimLog;
@@ -18,7 +19,7 @@ class LateWritesTest {
 
   private final SimWorld world = new SimWorld(1);
   private final SimLog log = new SimLog(world, window(1000));
-  private final LateWrites late = new LateWrites(log.writer(), false);
+  private final LateWrites late = new LateWrites(log.writer(), () -> Plan.EMPTY);
   private int batches;
 
   LateWritesTest() {
@@ -26,7 +27,19 @@ class LateWritesTest {
   }
 
   @Test
+  void outsideATrialEveryWriteThatCanBeDoubledMustBeDated() {
+    long end = write(3);
+    for (Write write :
+        List.of(Samples.post("b"), Samples.subscribe("k", 0), Write.keylessDraft(NAME, null, NAME))) {
+      assertThat(late.refusalOfUndated(List.of(write)))
+          .extracting(Problem::status, Problem::position)
+          .containsExactly(428, end);
+    }
+  }
+
+  @Test
   void aPutOrWithdrawalWithAKeyMustBeDated() {
+    late.allowTrial();
     long end = write(3);
     for (byte[] post : new byte[][] {Samples.postRecord("new"), null}) {
       Write keyed = Write.draft(NAME, post, NAME, NAME);

@@ -62,6 +62,7 @@ final class FeedState {
 
   private final RetryKeys keys;
   private final RecentWrites recent;
+  private final KeylessEdits keyless;
   private final WireWriter keyRows = new WireWriter();
   private final List<Leap> leaps = new ArrayList<>();
 
@@ -103,6 +104,7 @@ final class FeedState {
     this.rules = rules;
     keys = new RetryKeys(rules.retryWindow(), salt);
     recent = new RecentWrites(keys);
+    keyless = new KeylessEdits(keys);
   }
 
   Rules rules() {
@@ -480,20 +482,32 @@ final class FeedState {
     if (recent.isStale(edit, read)) {
       return Verdict.STALE;
     }
+    boolean withheld = keyless.mayUndo(edit);
+    // Before new rows can push a remove out of the window.
+    List<byte[]> removes = recent.stillDue(edit.removes(), read);
+    for (KeylessEdits.Trace trace : keyless.tracesOf(edit, withheld)) {
+      append(trace.key(), trace.check(), 0, 0, trace.lane(), Records.note(), 0, 1);
+    }
+    boolean changed = !withheld && carryOut(edit, removes);
+    long answer = RecentWrites.answer(ordinal + 1, changed, numberOfPost(edit.old()));
+    append(key, check, digest, (int) (answer >>> Short.SIZE), (char) answer, Records.note(), 0, 1);
+    return Verdict.STORED;
+  }
+
+  /** Says whether it stored a post or a remove. */
+  private boolean carryOut(Edit edit, List<byte[]> removes) {
     byte[] renewal = edit.renewal();
     if (renewal != null) {
       append(RecentWrites.keyOfRenewal(edit.kept()), 0, 0, 0, 0, renewal, 0, renewal.length);
     }
     long before = ordinal;
-    recent.stillDue(edit.removes(), read).forEach(this::storeRemove);
+    removes.forEach(this::storeRemove);
     Edit.Name id = edit.id();
     byte[] post = edit.post();
     if (id != null && post != null) {
       storePost(RecentWrites.keyOfPut(id), id.check(), 0, post, 0, post.length);
     }
-    long answer = RecentWrites.answer(ordinal + 1, ordinal > before, numberOfPost(edit.old()));
-    append(key, check, digest, (int) (answer >>> Short.SIZE), (char) answer, Records.note(), 0, 1);
-    return Verdict.STORED;
+    return ordinal > before;
   }
 
   private Verdict storeRepost(long key, long check, long digest, Edit edit) {

@@ -18,7 +18,7 @@ class JoiningIT {
   @Test
   void aNodeWithNoClusterFileTakesTheLogNodesSettings() throws Exception {
     Path dir = Programs.freshFolder("joining");
-    String options = "--matchers=1 --routers=1 --gateways=1 --set=require_seen=1";
+    String options = "--matchers=1 --routers=1 --gateways=1 --stores=1 --set=post_lifetime_seconds=9999";
     try (var cluster = new Cluster(dir, Cluster.PORT, options, 256, null);
         var api = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
       Process joined = startGateway(dir);
@@ -28,13 +28,16 @@ class JoiningIT {
             () -> cluster.answer("POST", "/v1/nodes/gateway-9/undrain", "").statusCode() == 200);
 
         String post = "{\"lat\": 1, \"lon\": 1, \"text\": \"bike\"}";
-        HttpRequest undated =
-            HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + HTTP_PORT + "/v1/posts"))
-                .POST(HttpRequest.BodyPublishers.ofString(post))
-                .build();
+        HttpRequest.Builder put =
+            HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + HTTP_PORT + "/v1/posts/a"))
+                .PUT(HttpRequest.BodyPublishers.ofString(post));
+        var text = HttpResponse.BodyHandlers.ofString();
         Programs.await(
-            "its refusal of an undated post",
-            () -> api.send(undated, HttpResponse.BodyHandlers.discarding()).statusCode() == 428);
+            "its refusal of an undated put", () -> api.send(put.build(), text).statusCode() == 428);
+        HttpRequest dated = put.header("Nearwatch-Seen", "0").build();
+        Programs.await(
+            "a put with the lifetime",
+            () -> api.send(dated, text).body().contains("lifetime_expires_at"));
       } finally {
         joined.destroyForcibly().onExit().join();
       }

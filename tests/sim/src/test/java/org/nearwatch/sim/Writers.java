@@ -249,6 +249,7 @@ final class Writers {
           WRITES_ARE_STORED_ONCE.require(sent.rival != null, () -> "a conflict with no rival");
           refused(sent);
         }
+        case WITHHELD -> throw new AssertionError("a write that is no edit was withheld");
         case FENCED -> throw new AssertionError("a write with no fence was fenced");
         case UNKNOWN -> {}
       }

@@ -1,5 +1,6 @@
 package org.nearwatch.bench.http;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -32,8 +33,16 @@ public final class BlockingClient implements AutoCloseable {
   /** Asks one gateway, once: a GET if the body is empty, and otherwise a POST. */
   public HttpResponse<String> ask(Gateway gateway, String path, String body)
       throws IOException, InterruptedException {
+    return ask(gateway, path, body, "");
+  }
+
+  private HttpResponse<String> ask(Gateway gateway, String path, String body, String seen)
+      throws IOException, InterruptedException {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(gateway.url().resolve(path)).timeout(TIMEOUT);
+    if (!seen.isEmpty()) {
+      request.header("Nearwatch-Seen", seen);
+    }
     String authorization = gateways.authorization();
     if (authorization != null) {
       request.header("Authorization", authorization);
@@ -48,13 +57,18 @@ public final class BlockingClient implements AutoCloseable {
     }
   }
 
-  /** Asks any gateway until the answer is not a passing failure, or patience runs out. */
+  /** Asks any gateway until the answer is not a passing failure, or patience runs out. It dates a write if told to. */
   public HttpResponse<String> insist(String path, String body, Duration patience)
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
+    String seen = "";
     while (true) {
       try {
-        HttpResponse<String> answer = ask(gateways.pick(), path, body);
+        HttpResponse<String> answer = ask(gateways.pick(), path, body, seen);
+        if (answer.statusCode() == 428 && seen.isEmpty()) {
+          seen = new ObjectMapper().readTree(answer.body()).path("position").asText("0");
+          continue;
+        }
         if (answer.statusCode() == 429 || answer.statusCode() >= 500) {
           throw failure(answer);
         }

@@ -28,6 +28,7 @@ final class Dialer {
   final TargetGateways gateways;
   private final SslContext tls;
   private final AtomicInteger opened = new AtomicInteger();
+  private volatile long seen;
 
   /** Gains a permit whenever a TCP connection is made or fails. */
   final Semaphore dialed = new Semaphore(0);
@@ -74,10 +75,19 @@ final class Dialer {
     link.greetedNanos = System.nanoTime();
   }
 
+  /** Dates the writes from now on. */
+  void saw(long position) {
+    seen = position;
+  }
+
   void send(Channel channel, StormLink link, String path, String body) {
     var bytes = Unpooled.copiedBuffer(body, UTF_8);
+    var request = gateways.request(gateways.all().getFirst(), path, bytes);
+    if (!body.isEmpty()) {
+      request.headers().set("Nearwatch-Seen", seen);
+    }
     channel
-        .writeAndFlush(gateways.request(gateways.all().getFirst(), path, bytes))
+        .writeAndFlush(request)
         .addListener(
             sent -> {
               if (!sent.isSuccess()) {

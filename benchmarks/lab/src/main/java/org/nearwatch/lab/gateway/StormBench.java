@@ -127,7 +127,7 @@ public final class StormBench implements Callable<Integer> {
     }
     var dialer = new Dialer(url, credentials);
     var crowdDialer = new Dialer(url, credentials);
-    List<String> ids = subscribe(dialer.gateways);
+    List<String> ids = subscribe(dialer.gateways, dialer);
     // The open connections have a loop to themselves, so that the crowd delays them only there.
     int cores = Runtime.getRuntime().availableProcessors();
     var oldLoop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
@@ -184,7 +184,7 @@ public final class StormBench implements Callable<Integer> {
   }
 
   /** Makes a subscription for each pair and then each newcomer, all with words of their own. */
-  private List<String> subscribe(TargetGateways gateways) throws IOException, InterruptedException {
+  private List<String> subscribe(TargetGateways gateways, Dialer dialer) throws IOException, InterruptedException {
     var mapper = new ObjectMapper();
     List<String> ids = new ArrayList<>();
     try (var client = new BlockingClient(gateways)) {
@@ -199,7 +199,9 @@ public final class StormBench implements Callable<Integer> {
         }
         var answer = client.insist("/v1/batch", lines.toString(), Duration.ofMinutes(1));
         for (String line : BlockingClient.bodyOf(answer).lines().toList()) {
-          ids.add(mapper.readTree(line).required("id").asText());
+          var receipt = mapper.readTree(line);
+          ids.add(receipt.required("id").asText());
+          dialer.saw(receipt.required("position").asLong());
         }
       }
     }

@@ -28,13 +28,6 @@ public enum Setting {
   /** For how many positions a post's id or a subscribe's key is remembered. */
   RETRY_WINDOW_POSITIONS(16_000_000, 1, 1 << 28),
 
-  /**
-   * At 1, any write but an unsubscribe is refused unless it says when it was sent, so that no try
-   * is ever stored twice. It is off since the API's first examples, and every program that follows
-   * them, send no date. See journal/undated-tries.md.
-   */
-  REQUIRE_SEEN(0, 0, 1),
-
   /** How often a copy is checkpointed while the feed moves. */
   CHECKPOINT_MILLIS(90_000, 10, 3_600_000),
 

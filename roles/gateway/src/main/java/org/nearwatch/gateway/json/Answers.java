@@ -32,6 +32,7 @@ public final class Answers {
           new Problem(
               409, name + " was used before with other content; a retry must repeat it unchanged");
       case FENCED -> fenced(outcome.position());
+      case WITHHELD -> withheld(outcome.position());
       case REJECTED ->
           Problem.unavailable("no matcher takes subscriptions yet; nothing was stored");
       case REFUSED -> Problem.busy(outcome.reason());
@@ -48,6 +49,16 @@ public final class Answers {
               "the log did not answer in time, so the write may or may not be stored; a retry is"
                   + " safe with the same id or key");
     };
+  }
+
+  private static Problem withheld(long position) {
+    String detail =
+        "an equal write came before, and another to this id since, so this could be a proxy's late"
+            + " repeat; nothing was changed. If you mean it, send it with a new random `key` (in a"
+            + " DELETE, as ?key=) and the header `Nearwatch-Seen: "
+            + position
+            + "`";
+    return new Problem(428, detail, position);
   }
 
   public static Problem fenced(long feedEnd) {

@@ -311,8 +311,11 @@ public final class WriteParser {
     keeping.get().requireStore(kind == Op.PUT ? "putting a post" : "withdrawing a post");
     byte[] name = storedName(id);
     byte[] content = body.clear().bytes(name).bytes(sent).toBytes();
-    return new Line.Good(
-        kind, id, key, Write.draft(name, post, key.isEmpty() ? null : storedName(key), content));
+    Write write =
+        key.isEmpty()
+            ? Write.keylessDraft(name, post, content)
+            : Write.draft(name, post, storedName(key), content);
+    return new Line.Good(kind, id, key, write);
   }
 
   private Line.Good subscribe() {

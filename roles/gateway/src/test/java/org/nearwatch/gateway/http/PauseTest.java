@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
-import org.nearwatch.testkit.KnownBug;
 
 class PauseTest {
   private static final String SEEN = "Nearwatch-Seen";
@@ -81,61 +80,25 @@ class PauseTest {
     }
   }
 
-  @Test
-  @Timeout(90)
-  void anUndatedTryIsANewWriteOnceItsIdIsForgotten() throws Exception {
-    Settings settings = Settings.DEFAULTS.with(Setting.RETRY_WINDOW_POSITIONS, 1000);
-    String post = "{\"op\":\"post\",\"lat\":0,\"lon\":0,\"text\":\"bike\"}\n";
-    String held = post.replace("}", ",\"id\":\"held\"}");
-    try (var cluster = new TestCluster(null, TestCluster.ROOMY, settings);
-        var client = new Client(cluster, null)) {
-      client.post("/v1/batch", held).expect(200);
-      client.post("/v1/batch", post.repeat(900));
-      assertThat(client.post("/v1/batch", held).json().has("duplicate")).isTrue();
-      long end =
-          client.post("/v1/batch", post.repeat(200)).lines().getLast().get("position").asLong();
-
-      assertThat(client.post("/v1/batch", held).json().get("position").asLong()).isEqualTo(end + 1);
-    }
-  }
-
   /** See journal/undated-tries.md. */
   @Test
   @Timeout(90)
-  @KnownBug(
-      value = "a held try that has no date cannot be told from a new write",
-      failsWith = "[the held try]")
   void anUndatedTryThatWasHeldPastTheWindowIsNotStoredAgain() throws Exception {
     Settings settings = Settings.DEFAULTS.with(Setting.RETRY_WINDOW_POSITIONS, 1000);
     String post = "{\"op\":\"post\",\"lat\":0,\"lon\":0,\"text\":\"bike\"}\n";
     String held = post.replace("\"op\":\"post\"", "\"id\":\"held\"");
     try (var cluster = new TestCluster(null, TestCluster.ROOMY, settings);
         var client = new Client(cluster, null)) {
+      String id = client.subscribe("bike", 1);
       client.post("/v1/posts", held).expect(201);
-      client.post("/v1/batch", post.repeat(1100)).expect(200);
+      client.post("/v1/batch", post.repeat(400)).expect(200);
+      assertThat(client.post("/v1/posts", held).expect(200).json().has("duplicate")).isTrue();
+      client.post("/v1/batch", post.repeat(700)).expect(200);
 
-      assertThat(client.post("/v1/posts", held).status()).as("the held try").isNotEqualTo(201);
-    }
-  }
-
-  @Test
-  @Timeout(90)
-  void aClusterThatRequiresDatesStoresNoUndatedTry() throws Exception {
-    Settings settings = Settings.DEFAULTS.with(Setting.REQUIRE_SEEN, 1);
-    String post = "{\"id\":\"held\",\"lat\":0,\"lon\":0,\"text\":\"bike\"}";
-    String subscribe = "{\"key\":\"held\",\"lat\":0,\"lon\":0,\"keywords\":[\"a\"],\"k\":1}";
-    try (var cluster = new TestCluster(null, TestCluster.ROOMY, settings);
-        var client = new Client(cluster, null)) {
-      String id = client.subscribe("bike", 1, SEEN, "0");
+      assertThat(client.post("/v1/posts", held).expect(428).body()).contains(SEEN);
       long end =
           client.call("DELETE", "/v1/subscriptions/" + id, "").json().get("position").asLong();
-
-      assertThat(client.post("/v1/posts", post).expect(428).body()).contains(SEEN, "require_seen");
-      client.post("/v1/subscriptions", subscribe).expect(428);
-      client.post("/v1/batch", post.replace("{", "{\"op\":\"post\",")).expect(428);
-
-      JsonNode receipt = client.post("/v1/posts", post, SEEN, "" + end).expect(201).json();
-      assertThat(receipt.get("position").asLong()).isEqualTo(end + 1);
+      assertThat(client.postAt(0, "car", SEEN, Long.toString(end))).isEqualTo(end + 1);
     }
   }
 

@@ -100,6 +100,7 @@ final class TestCluster implements AutoCloseable {
     startMatcher(log.spec(), bornAt);
     Env env = world.node(GATEWAY.address()).boot();
     node = new GatewayNode(env.with(shareable(env.loop())), log.spec(), GATEWAY);
+    node.lateWrites().allowTrial();
     PresenceReporter.start(env, log.spec(), GATEWAY, node);
     PresenceReporter.start(
         world.node(LOST.address()).boot(),
