@@ -48,3 +48,11 @@ So a gateway keeps the highest median of its last 20 looks, on its steady clock.
 
 A machine that is suspended stops its steady clock too. For up to a second after it wakes, its gateway's idea of the median is as old as its own clock. A post that it takes and gets stored in that time would have a short life.
 I did not bring that about, since its links to the log must come back first.
+
+## 0.6.0: no lifetime while the bounds are apart
+
+A lifetime counts from the later bound, so that no post leaves early. Two fast clocks, or one of two, moved that bound, and the lifetime was long by their error. A gateway now refuses posts that need a lifetime while the bounds are over 2 s apart, which is what an expiry may be late by. Posts with an `expires_at` pass.
+
+**The price.** Two slow clocks, or a slow one of two, gave right lifetimes, and now get the refusal too. They show the same readings as the fast case with the other hosts wrong.
+
+**What has no fix.** Take hosts that all show T + 1 h but for one, which shows T. Either that one is slow, or all the others are fast. Every reading and message is the same in both worlds. The first is a single fault, under which posts must be taken, with a lifetime from T + 1 h. So the second gets the same, an hour too long. With three hosts that is two fast clocks. It is listed among the fault model's limits. A remembered time does not help, since a clock that jumps may as well have been set right.

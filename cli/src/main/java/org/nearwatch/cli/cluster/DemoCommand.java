@@ -61,7 +61,8 @@ public final class DemoCommand implements Callable<Integer> {
     DemoTraffic traffic = new DemoTraffic(Nearwatch.at(url).connect());
     var buttons = new DemoButtons(traffic, processes, cluster.withRole(Role.MATCHER));
     Path gatewayDir = Files.createDirectory(dir.resolve(gateway.name()));
-    new Wiring(cluster, gateway, gatewayDir, null, List.of(), /* isTrial= */ true).start(DemoCommand::stop, buttons);
+    new Wiring(cluster, gateway, gatewayDir, null, List.of(), /* isTrial= */ true)
+        .start(DemoCommand::stop, buttons);
     Machine.awaitHealthy(url, null, processes);
     System.out.println("ready " + url);
     System.err.println("Open that address in a browser. Ctrl-C ends the demo.");

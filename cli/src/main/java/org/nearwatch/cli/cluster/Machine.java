@@ -47,7 +47,8 @@ final class Machine {
     Durably.createPrivate(dir);
     ClusterFile.writeJson(description, file);
     Files.deleteIfExists(dir.resolve(CarriedSettings.RESTORED));
-    NodeProcesses processes = start(dir, description, cluster, cluster.nodes(), keys, /* isTrial= */ keys == null);
+    NodeProcesses processes =
+        start(dir, description, cluster, cluster.nodes(), keys, /* isTrial= */ keys == null);
     System.err.println(
         cluster.withRole(Role.MATCHER).size() == 1
             ? "With one matcher, each group has a single copy."
@@ -96,7 +97,12 @@ final class Machine {
   }
 
   private static NodeProcesses start(
-      Path dir, Path description, ClusterSpec cluster, List<NodeSpec> nodes, @Nullable Path keys, boolean isTrial)
+      Path dir,
+      Path description,
+      ClusterSpec cluster,
+      List<NodeSpec> nodes,
+      @Nullable Path keys,
+      boolean isTrial)
       throws IOException {
     NodeProcesses processes = new NodeProcesses(dir, description, keys, isTrial);
     Runtime.getRuntime().addShutdownHook(new Thread(processes::stop));

@@ -75,7 +75,9 @@ public final class NodeCommand implements Callable<Integer> {
       description = "All the log nodes, if there is no file. It then takes their settings.")
   Map<String, String> logs = new LinkedHashMap<>();
 
-  /** {@code up} gives it to the gateways of a cluster that has no file of the user's, and no keys. */
+  /**
+   * {@code up} gives it to the gateways of a cluster that has no file of the user's, and no keys.
+   */
   @Option(names = "--trial", hidden = true)
   boolean isTrial;
 
@@ -110,7 +112,8 @@ public final class NodeCommand implements Callable<Integer> {
     if (clusterFile == null) {
       cluster = new ClusterSpec(cluster.nodes(), LogSettings.await(cluster, self, dir, keys));
     }
-    new Wiring(cluster, self, dir, keys, file.allowedOrigins(), isTrial).start(NodeCommand::stop, null);
+    new Wiring(cluster, self, dir, keys, file.allowedOrigins(), isTrial)
+        .start(NodeCommand::stop, null);
     // Every other end halts, and has given its reason.
     Runtime.getRuntime().addShutdownHook(new Thread(NodeCommand::saySignalled));
     new CountDownLatch(1).await();

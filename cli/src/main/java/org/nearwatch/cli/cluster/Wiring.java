@@ -46,7 +46,12 @@ import org.slf4j.LoggerFactory;
  * @param isTrial whether it is of a cluster that was started with no cluster file and no keys
  */
 record Wiring(
-    ClusterSpec cluster, NodeSpec self, Path dir, @Nullable Keys keys, List<String> origins, boolean isTrial) {
+    ClusterSpec cluster,
+    NodeSpec self,
+    Path dir,
+    @Nullable Keys keys,
+    List<String> origins,
+    boolean isTrial) {
 
   void start(Consumer<Throwable> fatal, @Nullable DemoControls demo) throws IOException {
     RestoreCommand.requireFinished(dir);

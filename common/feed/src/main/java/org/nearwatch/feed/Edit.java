@@ -163,7 +163,8 @@ public record Edit(
     if (!sound || (id == null && (kept > 0 || post.length > 0))) {
       throw new MalformedException("an edit contradicts itself");
     }
-    return new Edit(readAt, id, leads, kept, removes, post.length == 0 ? null : post, renewal, content);
+    return new Edit(
+        readAt, id, leads, kept, removes, post.length == 0 ? null : post, renewal, content);
   }
 
   /** Throws {@link MalformedException} unless the bytes are a write that a log may be sent. */

@@ -17,6 +17,10 @@ import org.nearwatch.feed.Write;
 final class Expiries {
   static final String NO_TIME = "this gateway has yet to check its clock against another host's";
 
+  private static final String CLOCKS_DIFFER =
+      "the hosts' clocks differ too much to tell when a post's lifetime would end; nothing was"
+          + " stored. Set the clocks, or give each post an expires_at";
+
   /** A node of an earlier format level would take the mark for damage. */
   private static final int OVERDUE_LEVEL = 2;
 
@@ -35,10 +39,22 @@ final class Expiries {
 
   /** Why these writes cannot be {@link #dated} yet, or null. */
   @Nullable Problem refusal(List<Write> writes, Plan plan) {
-    return !time.hasEarliest()
-            && writes.stream().anyMatch(each -> needsTheTime(each.subject(), plan))
-        ? Problem.unavailable(NO_TIME + "; nothing was stored")
+    if (!time.hasEarliest()) {
+      return writes.stream().anyMatch(each -> needsTheTime(each.subject(), plan))
+          ? Problem.unavailable(NO_TIME + "; nothing was stored")
+          : null;
+    }
+    // A lifetime counts from the later bound, and would be too long by as much.
+    return giveLifetimes(plan)
+            && time.latestMillis() - time.earliestMillis() > PostFacts.OVERDUE_MILLIS
+            && writes.stream().anyMatch(each -> lacksExpiry(each.subject()))
+        ? Problem.unavailable(CLOCKS_DIFFER)
         : null;
+  }
+
+  private static boolean lacksExpiry(byte[] record) {
+    return Records.kind(record, 0) == Records.POST
+        && PostFacts.expiresAtMillis(record, 0) == PostFacts.NEVER;
   }
 
   private boolean needsTheTime(byte[] record, Plan plan) {

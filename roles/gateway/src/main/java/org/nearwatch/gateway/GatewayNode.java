@@ -23,7 +23,6 @@ import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.cluster.RosterClient;
-import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.TimeOfDay;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;

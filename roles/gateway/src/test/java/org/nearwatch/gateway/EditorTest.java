@@ -130,7 +130,9 @@ class EditorTest {
         assertThat(live.keySet()).containsExactlyElementsOf(standing);
         gateway.run(first.replace("{", "{'key':'meant " + id + "',"));
         assertThat(List.copyOf(live.keySet())).isNotEqualTo(standing);
-        assertThat(gateway.run(first)).as("it changes nothing").noneMatch(each -> each.equals("428"));
+        assertThat(gateway.run(first))
+            .as("it changes nothing")
+            .noneMatch(each -> each.equals("428"));
       }
     }
   }

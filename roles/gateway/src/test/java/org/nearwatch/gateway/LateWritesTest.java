@@ -30,7 +30,8 @@ class LateWritesTest {
   void outsideATrialEveryWriteThatCanBeDoubledMustBeDated() {
     long end = write(3);
     for (Write write :
-        List.of(Samples.post("b"), Samples.subscribe("k", 0), Write.keylessDraft(NAME, null, NAME))) {
+        List.of(
+            Samples.post("b"), Samples.subscribe("k", 0), Write.keylessDraft(NAME, null, NAME))) {
       assertThat(late.refusalOfUndated(List.of(write)))
           .extracting(Problem::status, Problem::position)
           .containsExactly(428, end);

@@ -9,8 +9,8 @@ import org.nearwatch.feed.Edit;
  * {@link RetryKeys} alone. See journal/keyless-writes.md.
  *
  * <p>Each such edit leaves notes whose rows are traces. One is found by its content. The other, its
- * <em>turn</em>, follows at once, and is found by its id. An edit with a key takes a turn only to end a keyless one's,
- * so callers that always give keys use no positions for this.
+ * <em>turn</em>, follows at once, and is found by its id. An edit with a key takes a turn only to
+ * end a keyless one's, so callers that always give keys use no positions for this.
  */
 final class KeylessEdits {
   private static final long TURN = 0x69645f7475726e5fL;
@@ -45,7 +45,9 @@ final class KeylessEdits {
             || keys.find(id.key(), id.check(), equal) != RetryKeys.ABSENT);
   }
 
-  /** One that is withheld leaves a trace too, or its twin could come just as the last is forgotten. */
+  /**
+   * One that is withheld leaves a trace too, or its twin could come just as the last is forgotten.
+   */
   List<Trace> tracesOf(Edit edit, boolean withheld) {
     Edit.Name id = edit.id();
     if (id == null) {

@@ -281,7 +281,8 @@ class EditsTest {
   private static Write renew(String id, long readAt, long live) {
     Write write = draft(id, null, null);
     byte[] renewal = Renewal.of(live, write.draft().id(), 1000);
-    return write.as(new Edit(readAt, write.draft().name(), false, live, List.of(), null).renewing(renewal));
+    return write.as(
+        new Edit(readAt, write.draft().name(), false, live, List.of(), null).renewing(renewal));
   }
 
   private Write sweep(long readAt, long... posts) {

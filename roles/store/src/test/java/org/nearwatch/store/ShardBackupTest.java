@@ -104,7 +104,8 @@ class ShardBackupTest {
     assertThat(marks).isEmpty();
 
     byte[] renewal = Renewal.of(post, id, PostFacts.NEVER);
-    Edit edit = new Edit(rig.committed, new Name(1, 1), false, post, List.of(), null).renewing(renewal);
+    Edit edit =
+        new Edit(rig.committed, new Name(1, 1), false, post, List.of(), null).renewing(renewal);
     rig.log.append(List.of(new Write(edit.toRecord(), null)));
     long at = rig.committed;
     rig.await("a checkpoint", () -> rig.status("s0").durablePosition() >= at);

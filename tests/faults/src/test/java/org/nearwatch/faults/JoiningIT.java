@@ -18,7 +18,8 @@ class JoiningIT {
   @Test
   void aNodeWithNoClusterFileTakesTheLogNodesSettings() throws Exception {
     Path dir = Programs.freshFolder("joining");
-    String options = "--matchers=1 --routers=1 --gateways=1 --stores=1 --set=post_lifetime_seconds=9999";
+    String options =
+        "--matchers=1 --routers=1 --gateways=1 --stores=1 --set=post_lifetime_seconds=9999";
     try (var cluster = new Cluster(dir, Cluster.PORT, options, 256, null);
         var api = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
       Process joined = startGateway(dir);

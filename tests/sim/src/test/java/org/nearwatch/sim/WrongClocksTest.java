@@ -15,7 +15,6 @@ import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.Problem;
 import org.nearwatch.storage.Stored;
-import org.nearwatch.testkit.KnownBug;
 
 /** No one host's clock removes a post or keeps it, and a wrong one is named. */
 class WrongClocksTest {
@@ -59,12 +58,13 @@ class WrongClocksTest {
     long sentAt = bazaar.world.nowMillis();
     byte[] dated =
         PostFacts.expiring(Bazaar.lamp(2).record(), bazaar.world.wallMillis() + LIFETIME_MILLIS);
-    bazaar.write(List.of(Bazaar.lamp(1), new Write(dated, null)));
+    assertNoLifetimeIsGiven();
+    bazaar.write(new Write(dated, null));
     bazaar.world.runFor(LIFETIME_MILLIS / 2);
 
     cluster.all().forEach(node -> cluster.machine(node).setWallClockRight());
 
-    assertLeavesALifetimeAfter(hours < 0 ? 1 : 2, sentAt);
+    assertLeavesALifetimeAfter(2, sentAt);
   }
 
   @Test
@@ -86,7 +86,7 @@ class WrongClocksTest {
   void anEqualPutMendsALifetimeThatFastClocksGave() {
     byte[] id = {'1'};
     Write put = Write.draft(id, Bazaar.lamp(1).record(), null, id);
-    jumpAllBut(cluster.all(Role.MATCHER).subList(0, 2), 1);
+    jumpAllBut(cluster.all(Role.MATCHER).subList(0, 1), 1);
     bazaar.world.runFor(LIFETIME_MILLIS);
     bazaar.write(put);
     cluster.all().forEach(node -> cluster.machine(node).setWallClockRight());
@@ -115,12 +115,23 @@ class WrongClocksTest {
   }
 
   @Test
-  @KnownBug(value = "a lifetime counts from the second fastest clock", failsWith = "its expiry")
-  void soDoesOneThatIsPostedMeanwhile() {
+  void noLifetimeIsGivenUntilThoseClocksAreSet() {
     jumpAlmostHalfAhead();
+    bazaar.world.runFor(LIFETIME_MILLIS);
+    assertNoLifetimeIsGiven();
+
+    cluster.all().forEach(node -> cluster.machine(node).setWallClockRight());
     bazaar.world.runFor(LIFETIME_MILLIS);
 
     assertLivesItsTime(1);
+  }
+
+  private void assertNoLifetimeIsGiven() {
+    List<Problem> refusals = new ArrayList<>();
+    cluster.call(
+        bazaar.gateway, node -> refusals.add(node.write(List.of(Bazaar.lamp(1)), _ -> {})));
+    bazaar.await("the answer", () -> !refusals.isEmpty());
+    assertThat(refusals.getFirst()).hasMessageContaining("clocks differ");
   }
 
   private void jumpAlmostHalfAhead() {

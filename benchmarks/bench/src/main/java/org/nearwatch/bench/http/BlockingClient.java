@@ -57,7 +57,10 @@ public final class BlockingClient implements AutoCloseable {
     }
   }
 
-  /** Asks any gateway until the answer is not a passing failure, or patience runs out. It dates a write if told to. */
+  /**
+   * Asks any gateway until the answer is not a passing failure, or patience runs out. It dates a
+   * write if told to.
+   */
   public HttpResponse<String> insist(String path, String body, Duration patience)
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();

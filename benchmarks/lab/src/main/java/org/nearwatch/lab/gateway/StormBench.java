@@ -184,7 +184,8 @@ public final class StormBench implements Callable<Integer> {
   }
 
   /** Makes a subscription for each pair and then each newcomer, all with words of their own. */
-  private List<String> subscribe(TargetGateways gateways, Dialer dialer) throws IOException, InterruptedException {
+  private List<String> subscribe(TargetGateways gateways, Dialer dialer)
+      throws IOException, InterruptedException {
     var mapper = new ObjectMapper();
     List<String> ids = new ArrayList<>();
     try (var client = new BlockingClient(gateways)) {
