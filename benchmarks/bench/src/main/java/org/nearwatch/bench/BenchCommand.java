@@ -86,6 +86,10 @@ public final class BenchCommand implements Callable<Integer> {
       if (run.flood > 0 && credentials.token != null && floodToken == null) {
         throw new IllegalArgumentException("--flood needs --flood-token, since a token is given");
       }
+      if (local.launcher != null && !urls.isEmpty()) {
+        throw new IllegalArgumentException(
+            "--launcher starts a cluster, so it cannot go with --url");
+      }
       workload.market = market;
       var tidewell = new Tidewell(workload);
       Share part = Share.parse(share);

@@ -20,18 +20,18 @@ import picocli.CommandLine.Option;
 final class LocalCluster implements AutoCloseable {
   private static final String LAUNCHER_PROPERTY = "nearwatch.launcher";
 
-  /** The options that are passed on to {@code up}. */
+  /** The options that are passed on to {@code up}, so that no build chooses its own layout. */
   static final class Options {
     @Option(
         names = "--matchers",
         description = "Without --url: matchers in the cluster that is started (${DEFAULT-VALUE}).")
     int matchers = 8;
 
-    @Option(names = "--routers", description = "Its routers (as for up).")
-    @Nullable Integer routers;
+    @Option(names = "--routers", description = "Its routers (${DEFAULT-VALUE}).")
+    int routers = 2;
 
-    @Option(names = "--gateways", description = "Its gateways (as for up).")
-    @Nullable Integer gateways;
+    @Option(names = "--gateways", description = "Its gateways (${DEFAULT-VALUE}).")
+    int gateways = 2;
 
     @Option(
         names = "--stores",
@@ -43,6 +43,11 @@ final class LocalCluster implements AutoCloseable {
 
     @Option(names = "--dir", description = "Its data directory, which is kept (a temporary one).")
     @Nullable Path directory;
+
+    @Option(
+        names = "--launcher",
+        description = "The bin/nearwatch that starts it, to measure another build (this one).")
+    @Nullable Path launcher;
   }
 
   private final Process process;
@@ -51,7 +56,10 @@ final class LocalCluster implements AutoCloseable {
   private final Thread stopOnExit = new Thread(this::stop);
 
   LocalCluster(Options options) throws IOException {
-    String launcher = System.getProperty(LAUNCHER_PROPERTY);
+    String launcher =
+        options.launcher == null
+            ? System.getProperty(LAUNCHER_PROPERTY)
+            : options.launcher.toAbsolutePath().toString();
     if (launcher == null) {
       throw new IOException(
           "give --url, or run this through bin/nearwatch so that it can start a cluster");
@@ -64,18 +72,14 @@ final class LocalCluster implements AutoCloseable {
     var command =
         new ArrayList<>(
             List.of(launcher, "up", "--dir=" + directory, "--matchers=" + options.matchers));
-    addIfGiven(command, "--routers", options.routers);
-    addIfGiven(command, "--gateways", options.gateways);
+    command.add("--routers=" + options.routers);
+    command.add("--gateways=" + options.gateways);
     command.add("--stores=" + options.stores);
-    addIfGiven(command, "--port", options.port);
+    if (options.port != null) {
+      command.add("--port=" + options.port);
+    }
     process = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
     Runtime.getRuntime().addShutdownHook(stopOnExit);
-  }
-
-  private static void addIfGiven(List<String> command, String option, @Nullable Integer value) {
-    if (value != null) {
-      command.add(option + "=" + value);
-    }
   }
 
   Path directory() {

@@ -10,8 +10,9 @@ import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 
 /**
- * The shapes {@code market} and {@code catalogue}, as values for the options that were not given.
- * Picocli asks for those once it has read the ones that were, so their order does not matter.
+ * The shapes {@code market} and {@code catalogue}, and the traffic that a store adds, as values for
+ * the options that were not given. Picocli asks for those once it has read the ones that were, so
+ * their order does not matter.
  */
 final class ShapeDefaults implements IDefaultValueProvider {
   /** The options that size a shape. */
@@ -46,12 +47,20 @@ final class ShapeDefaults implements IDefaultValueProvider {
   public @Nullable String defaultValue(ArgSpec argument) {
     CommandSpec command = argument.command();
     Shape shape = command.findOption("--shape").getValue();
-    if (!hasDefaults(shape) || !(argument instanceof OptionSpec option)) {
+    if (!(argument instanceof OptionSpec option)) {
       return null;
     }
-    boolean market = shape == Shape.MARKET;
-    double size = given(command, "--scale", market ? 0.1 : 0.05);
+    boolean store = hasDefaults(shape) || given(command, "--stores", 0) > 0;
     double rate = given(command, "--rate-scale", 1);
+    return switch (option.longestName()) {
+      case "--unwatched-read-share" -> store ? "0.5" : null;
+      case "--late-watches" -> store ? count(rate * 200) : null;
+      default -> hasDefaults(shape) ? ofShape(option, shape == Shape.MARKET, rate) : null;
+    };
+  }
+
+  private static @Nullable String ofShape(OptionSpec option, boolean market, double rate) {
+    double size = given(option.command(), "--scale", market ? 0.1 : 0.05);
     return switch (option.longestName()) {
       case "--matchers" -> market && rate >= 1 ? "14" : null;
       case "--stores" -> market && rate >= 1 ? "4" : "3";
@@ -77,8 +86,8 @@ final class ShapeDefaults implements IDefaultValueProvider {
   }
 
   private static double given(CommandSpec command, String option, double otherwise) {
-    Double value = command.findOption(option).getValue();
-    return value == null ? otherwise : value;
+    Number value = command.findOption(option).getValue();
+    return value == null ? otherwise : value.doubleValue();
   }
 
   private static String count(double value) {

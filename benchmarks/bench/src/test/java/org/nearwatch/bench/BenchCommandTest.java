@@ -145,7 +145,7 @@ class BenchCommandTest {
     try (var zip = new GZIPOutputStream(Files.newOutputStream(file))) {
       zip.write("nearwatch bench report, version 9\n{}".getBytes(UTF_8));
     }
-    assertThat(bench("merge", file.toString()).text()).contains("version 9", "version 2");
+    assertThat(bench("merge", file.toString()).text()).contains("version 9", "version 3");
   }
 
   @Test
@@ -154,5 +154,7 @@ class BenchCommandTest {
         .contains("--share must be i/n with i from 0 to n - 1, got 2/2");
     assertThat(bench("--measure=0").text())
         .contains("--measure must be between 1 and 86400, got 0");
+    assertThat(bench("--launcher=old --url=http://127.0.0.1:1").text())
+        .contains("cannot go with --url");
   }
 }

@@ -22,6 +22,9 @@ class MarketGateTest {
       " --subscriptions=200 --stock=400 --words=300 --cities=4 --post-rate=480 --churn=50"
           + " --watched=200 --connections=4 --slow-every=0 --reads=100 --settle=0 --measure=3"
           + " --surge=20 --surge-at=0 --surge-seconds=0.1 --max-k=5";
+  private static final String MOSTLY_UNWATCHED =
+      "--shape=market --late-watches=20"
+          + SMALL.replace("--subscriptions=200", "--subscriptions=800");
 
   @ParameterizedTest
   @CsvSource({
@@ -69,6 +72,46 @@ class MarketGateTest {
           .containsPattern("BROKEN (" + promise + ")")
           .contains("gate FAILED");
     }
+  }
+
+  @Test
+  void theUnwatchedAreReadAndWatchedWithWaitsOfTheirOwn(@TempDir Path out) throws IOException {
+    try (var cluster = new StubCluster(Bug.NONE)) {
+      cluster.hideExpiriesInFeed();
+      Outcome outcome = bench(MOSTLY_UNWATCHED, "--url=" + cluster.urls(), "--out=" + out);
+      assertThat(outcome.exitCode()).as(outcome.text()).isZero();
+      assertThat(outcome.text().lines().toList().getLast())
+          .contains("first results p99", "refusals", "unwatched reads p99", "late watches p99");
+      JsonNode figures = figures(out);
+      assertThat(figures.at("/checked/late_watches").asInt()).isPositive();
+      assertThat(figures.at("/late_watch/count").asInt()).isPositive();
+      assertThat(figures.at("/unwatched_read/count").asInt()).isPositive();
+      assertThat(figures.at("/checked/unwatched_reads"))
+          .isEqualTo(figures.at("/unwatched_read/count"));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"EMPTY_UNLESS_WATCHED, a read", "FORGETS_UNTIL_WATCHED, an event"})
+  void aBugThatOnlyTheUnwatchedMeetFailsTheGate(Bug bug, String source) throws IOException {
+    try (var cluster = new StubCluster(bug)) {
+      assertThat(bench(MOSTLY_UNWATCHED, "--url=" + cluster.urls()).text())
+          .contains("BROKEN exact", source + " at ");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--shape=tidewell, 0, 0",
+    "--stores=3, 0.5, 200",
+    "--shape=catalogue, 0.5, 200",
+    "--shape=market --rate-scale=0.1, 0.5, 20"
+  })
+  void aStoreBringsTrafficForTheUnwatched(String options, double readShare, int lateWatches) {
+    var command = new BenchCommand();
+    new CommandLine(command).parseArgs(options.split(" "));
+    assertThat(command.run.unwatchedReadShare).isEqualTo(readShare);
+    assertThat(command.run.lateWatches).isEqualTo(lateWatches);
   }
 
   @Test

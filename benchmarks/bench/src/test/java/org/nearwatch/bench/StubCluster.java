@@ -59,7 +59,11 @@ final class StubCluster implements AutoCloseable {
     EXPIRES_IN_PART,
     IGNORES_WHERE,
     IGNORES_WITHIN,
-    IGNORES_EXISTING
+    IGNORES_EXISTING,
+    /** A read of a subscription that was never watched has no matches. */
+    EMPTY_UNLESS_WATCHED,
+    /** A subscription that is first watched long after it was made has lost its matches. */
+    FORGETS_UNTIL_WATCHED
   }
 
   private static final ObjectMapper JSON = new ObjectMapper();
@@ -80,6 +84,7 @@ final class StubCluster implements AutoCloseable {
     final List<ObjectNode> live = new ArrayList<>();
     List<ObjectNode> matches = List.of();
     boolean dropped;
+    boolean everWatched;
 
     Standing(JsonNode write) {
       this.write = write;
@@ -106,6 +111,7 @@ final class StubCluster implements AutoCloseable {
   private volatile long writtenNanos;
   private int batchesWhileWatched;
   private int sweptPosts;
+  private long loadedAt;
   private volatile boolean watched;
   private volatile int deadPort;
 
@@ -204,7 +210,8 @@ final class StubCluster implements AutoCloseable {
         ObjectNode result =
             JSON.createObjectNode()
                 .put("position", feed.size() - (bug == Bug.STALE_READS ? 200 : 0));
-        result.putArray("matches").addAll(standing.matches);
+        boolean empty = bug == Bug.EMPTY_UNLESS_WATCHED && !standing.everWatched;
+        result.putArray("matches").addAll(empty ? List.of() : standing.matches);
         yield new Answer(standing.dropped ? 410 : 200, result.toString());
       }
     };
@@ -225,6 +232,7 @@ final class StubCluster implements AutoCloseable {
     if (strikes && bug == Bug.GATEWAY_DIES) {
       deadPort = port;
     }
+    loadedAt = watched ? loadedAt : feed.size();
     return new Answer(200, lines.toString());
   }
 
@@ -432,6 +440,14 @@ final class StubCluster implements AutoCloseable {
     var text = new StringBuilder(": a comment\n\n");
     for (String id : List.copyOf(shown.keySet())) {
       Standing standing = byId.get(id);
+      if (bug == Bug.FORGETS_UNTIL_WATCHED
+          && !standing.everWatched
+          && batchesWhileWatched > 0
+          && standing.write.get("position").asLong() <= loadedAt) {
+        standing.live.clear();
+        standing.rank();
+      }
+      standing.everWatched = true;
       List<ObjectNode> before = shown.get(id);
       ObjectNode data = JSON.createObjectNode().put("position", feed.size()).put("id", id);
       if (standing.dropped && bug != Bug.NEVER_ENDS) {

@@ -112,7 +112,9 @@ public final class ChangeWaits {
         watches.stream().mapToInt(watch -> watch.reachedMillis(0)).min().orElseThrow();
     boolean bystander = truth.changes.stream().noneMatch(PostEvent::leavesInHeap);
     for (PostEvent change : truth.changes) {
-      if (change.dueMillis() < runMillis || change.dueMillis() >= runMillis + 1000 * runSeconds) {
+      if (change.dueMillis() < Math.max(runMillis, truth.checked.lateWatchMillis())
+          || change.dueMillis() >= runMillis + 1000 * runSeconds
+          || change.position() > truth.checked.watchedThrough()) {
         continue;
       }
       StreamView quickest =

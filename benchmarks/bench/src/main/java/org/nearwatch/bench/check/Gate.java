@@ -24,11 +24,14 @@ public final class Gate {
   /**
    * How much was checked.
    *
+   * @param subscriptions those that were watched from their start
    * @param unclaimedPositions positions that no acknowledgement named: the cluster's own records,
    *     and where a doubled write would stand
    */
   public record Coverage(
       long subscriptions,
+      long lateWatches,
+      long unwatchedReads,
       long events,
       long reads,
       long writes,
@@ -88,9 +91,18 @@ public final class Gate {
     expiries.judge(violations);
 
     List<Shown> events = allWatches.stream().flatMap(w -> w.view().events().stream()).toList();
+    long lateWatches =
+        truths.stream()
+            .filter(t -> t.checked.lateWatchMillis() > 0 && watches.containsKey(t.checked.number()))
+            .count();
     var coverage =
         new Coverage(
-            watches.size(),
+            watches.size() - lateWatches,
+            lateWatches,
+            truths.stream()
+                .filter(truth -> !watches.containsKey(truth.checked.number()))
+                .mapToLong(truth -> truth.checked.reads().size())
+                .sum(),
             events.size(),
             truths.stream().mapToLong(truth -> truth.checked.reads().size()).sum(),
             ledger.runs().stream().mapToLong(Report.Stored::count).sum(),

@@ -1,6 +1,7 @@
 package org.nearwatch.bench.figures;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.PrintWriter;
 import java.util.Locale;
 import java.util.Map;
@@ -13,7 +14,7 @@ import org.nearwatch.bench.report.Report.Counter;
 import org.nearwatch.bench.report.Violations.Broken;
 import org.nearwatch.bench.report.Violations.Promise;
 
-/** The figures as text. Scripts read the last line, so its form and its keys only ever grow. */
+/** The figures as text. Scripts read the last line, so it only ever gains figures and keys. */
 public final class Printout {
   /** With less than this share of its stock, a run is not of the size that was asked for. */
   private static final double ENOUGH_STOCK = 0.9;
@@ -102,9 +103,12 @@ public final class Printout {
             "milliseconds", "samples", "p50", "p99", "max", "worst 5 s p99"));
     figures.freshness().forEach((kind, summary) -> row("freshness, " + label(kind), summary));
     row("acknowledgement", figures.acknowledgement());
+    row("the same, of subscribes (door)", figures.door());
     row("subscribe to first result", figures.firstResult());
     row("the same, with existing", figures.firstResultWithExisting());
     row("default read", figures.read());
+    row("the same, of the unwatched", figures.unwatchedRead());
+    row("late watch to first result", figures.lateWatch());
     row("load generator's own lateness", figures.generator().loopLag());
     line("");
   }
@@ -170,13 +174,13 @@ public final class Printout {
     if (cluster.fillsPerSecond() > 0) {
       line(format("%,.0f fills a second", cluster.fillsPerSecond()));
     }
-    line(
-        format(
-            "CPU seconds: %.1f (%s)",
-            cluster.totalCpuSeconds(),
-            cluster.cpuSeconds().entrySet().stream()
-                .map(e -> format("%s %.1f", e.getKey(), e.getValue()))
-                .collect(Collectors.joining(", "))));
+    line(format("CPU seconds: %.1f (%s)", cluster.totalCpuSeconds(), cpuByRole(cluster)));
+  }
+
+  private static String cpuByRole(ClusterFigures cluster) {
+    return cluster.cpuSeconds().entrySet().stream()
+        .map(e -> format("%s %.1f", e.getKey(), e.getValue()))
+        .collect(Collectors.joining(", "));
   }
 
   private void printVolume(RunFigures figures) {
@@ -200,11 +204,14 @@ public final class Printout {
     Coverage checked = figures.checked();
     line(
         format(
-            "checked: %,d events and %,d reads of %,d subscriptions; %,d writes, %,d read back from"
-                + " the feed; %,d positions not ours",
+            "checked: %,d events and %,d reads (%,d of the unwatched), of %,d watched subscriptions"
+                + " and %,d late watches; %,d writes, %,d read back from the feed; %,d positions"
+                + " not ours",
             checked.events(),
             checked.reads(),
+            checked.unwatchedReads(),
             checked.subscriptions(),
+            checked.lateWatches(),
             checked.writes(),
             checked.feedRecords(),
             checked.unclaimedPositions()));
@@ -214,9 +221,16 @@ public final class Printout {
     Summary all = figures.freshnessOf(Kind.ALL);
     ClusterFigures cluster = figures.cluster();
     return format(
-        "gate %s: freshness p50 %d ms, p99 %d ms, max %d ms, worst 5 s %d ms; ack p99 %d ms; %d"
-            + " posts/s; balance %.2f; fan-out %.2f; %d moves; %.1f CPU seconds%s",
+        "gate %s: p99 %d ms, max %d ms; first results p99 %d ms; %d refusals;%s freshness p50 %d"
+            + " ms, p99 %d ms, max %d ms, worst 5 s %d ms; ack p99 %d ms; %d posts/s; balance %.2f;"
+            + " fan-out %.2f; %d moves; %.1f CPU seconds (%s)%s",
         figures.passed() ? "passed" : "FAILED",
+        figures.p99(),
+        figures.max(),
+        figures.anyFirstResult().p99(),
+        figures.refusedAfterLoading(),
+        p99IfAny("unwatched reads", figures.unwatchedRead())
+            + p99IfAny("late watches", figures.lateWatch()),
         all.p50(),
         all.p99(),
         all.max(),
@@ -227,12 +241,19 @@ public final class Printout {
         cluster.fanOut(),
         cluster.moves(),
         cluster.totalCpuSeconds(),
+        cpuByRole(cluster),
         figures.warnings().isEmpty() ? "" : "; load generator at its limit");
+  }
+
+  private static String p99IfAny(String name, Summary waits) {
+    return waits.count() == 0 ? "" : format(" %s p99 %d ms;", name, waits.p99());
   }
 
   private static String headlineJson(RunFigures figures) {
     Summary all = figures.freshnessOf(Kind.ALL);
     ClusterFigures cluster = figures.cluster();
+    ObjectNode cpuByRole = JsonNodeFactory.instance.objectNode();
+    cluster.cpuSeconds().forEach((role, seconds) -> cpuByRole.put(role, rounded(seconds)));
     return JsonNodeFactory.instance
         .objectNode()
         .put("gate_passed", figures.passed())
@@ -263,6 +284,14 @@ public final class Printout {
         .put("bystanders_p99_ms", figures.freshnessOf(Kind.BYSTANDERS).p99())
         .put("fills_per_second", Math.round(cluster.fillsPerSecond()))
         .put("live_posts", figures.livePosts())
+        .put("p99_ms", figures.p99())
+        .put("max_ms", figures.max())
+        .put("door_p99_ms", figures.door().p99())
+        .put("any_first_result_p99_ms", figures.anyFirstResult().p99())
+        .put("refusals", figures.refusedAfterLoading())
+        .put("unwatched_read_p99_ms", figures.unwatchedRead().p99())
+        .put("late_watch_p99_ms", figures.lateWatch().p99())
+        .set("cpu_seconds_by_role", cpuByRole)
         .toString();
   }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
@@ -31,6 +32,9 @@ import org.nearwatch.workload.WorkloadOptions;
  *
  * @param livePosts the stock, less what was due to expire before the run began
  * @param postsPerSecond posts acknowledged within the measured time, over its length
+ * @param door from when each subscribe was due to its acknowledgement
+ * @param anyFirstResult of newcomers with and without {@code existing} together
+ * @param lateWatch from when a watch of an unwatched subscription was due to its first result
  * @param longestWritePauseMillis the longest time in which no write was acknowledged to any share
  * @param refusals by call and reason
  * @param warnings reasons to think that the load generator, and not the cluster, set a figure
@@ -49,11 +53,16 @@ public record RunFigures(
     long postsPerSecond,
     Map<Kind, Summary> freshness,
     Summary acknowledgement,
+    Summary door,
     int longestWritePauseMillis,
+    Summary anyFirstResult,
     Summary firstResult,
     Summary firstResultWithExisting,
     Summary read,
+    Summary unwatchedRead,
+    Summary lateWatch,
     Map<String, Long> refusals,
+    long refusedAfterLoading,
     Map<Counter, Long> counts,
     ClusterFigures cluster,
     Generator generator,
@@ -84,6 +93,30 @@ public record RunFigures(
     return Objects.requireNonNull(freshness.get(kind));
   }
 
+  /**
+   * Returns the headline's p99. It is the worse of two, since in one pool the many changes of those
+   * who got in would hide those who are kept out.
+   */
+  public int p99() {
+    return Math.max(freshnessOf(Kind.ALL).p99(), door.p99());
+  }
+
+  /** Returns the longest wait for a change, at the door, or for a first result. */
+  public int max() {
+    return IntStream.of(
+            freshnessOf(Kind.ALL).max(), door.max(), anyFirstResult.max(), lateWatch.max())
+        .max()
+        .orElseThrow();
+  }
+
+  /** Returns how many calls were refused or lost after loading. */
+  private static long refusedInRun(Report report) {
+    return report.refusals().stream()
+        .filter(refusal -> refusal.second() * 1000L >= report.times().runMillis())
+        .mapToLong(Report.Refusal::count)
+        .sum();
+  }
+
   /** Checks the reports of all shares, share 0 first, and computes the figures. */
   public static RunFigures of(List<Report> reports) {
     Gate.Verdict verdict = Gate.judge(reports);
@@ -108,10 +141,24 @@ public record RunFigures(
     }
     int fromMillis = runMillis + 1000 * from;
     int toMillis = runMillis + 1000 * to;
-    int longest = verdict.freshness().of(Kind.ALL).summary(from, to).max();
-    if (!first.run().faults && longest > 1000L * first.run().maxWait) {
-      verdict.violations().add(Promise.FRESH, "a change took %,d ms to show".formatted(longest));
-    }
+    Summary door =
+        acknowledgements(
+                stored.stream().filter(run -> run.op() == Op.SUBSCRIBE).toList(), runMillis)
+            .summary(from, to);
+    Latencies firstResults = joined(reports, Report::firstResults);
+    firstResults.addAll(joined(reports, Report::firstResultsWithExisting));
+    Summary anyFirstResult = firstResults.summary(from, to);
+    Summary lateWatch = joined(reports, Report::lateWatches).summary(from, to);
+    BiConsumer<String, Summary> requireFresh =
+        (what, waits) -> {
+          if (!first.run().faults && waits.max() > 1000L * first.run().maxWait) {
+            verdict.violations().add(Promise.FRESH, "%s took %,d ms".formatted(what, waits.max()));
+          }
+        };
+    requireFresh.accept("showing a change", verdict.freshness().of(Kind.ALL).summary(from, to));
+    requireFresh.accept("a subscribe", door);
+    requireFresh.accept("a newcomer's first result", anyFirstResult);
+    requireFresh.accept("a late watch's first result", lateWatch);
     var tidewell = new Tidewell(first.workload());
     return new RunFigures(
         first.workload(),
@@ -132,11 +179,16 @@ public record RunFigures(
             / (to - from),
         byKind(verdict.freshness(), from, to),
         acks.summary(from, to),
+        door,
         longestPause(stored, fromMillis, toMillis),
+        anyFirstResult,
         joined(reports, Report::firstResults).summary(from, to),
         joined(reports, Report::firstResultsWithExisting).summary(from, to),
         joined(reports, Report::reads).summary(from, to),
+        joined(reports, Report::unwatchedReads).summary(from, to),
+        lateWatch,
         refusals,
+        reports.stream().mapToLong(RunFigures::refusedInRun).sum(),
         counts,
         ClusterFigures.of(first, acknowledgements(posts, runMillis)),
         new Generator(

@@ -6,7 +6,7 @@ import org.nearwatch.bench.report.Report.Checked;
 import org.nearwatch.bench.report.Report.Shown;
 
 /**
- * A subscription whose id is still needed, to watch it or to drop it. The ids of the others are
+ * A subscription whose id is still needed, to watch, read or drop it. The ids of the others are
  * forgotten as they arrive. Fields that are not final or volatile belong to the driver.
  */
 final class Issued {
@@ -21,6 +21,11 @@ final class Issued {
   volatile boolean hadFirstResult;
   long droppedAt = Long.MAX_VALUE;
 
+  /** When a watch of it was due, if it was unwatched until then, or else 0. */
+  volatile int lateWatchMillis;
+
+  long watchedThrough = Long.MAX_VALUE;
+
   Issued(long number, String id, long position, int dueMillis, boolean checked) {
     this.number = number;
     this.id = id;
@@ -31,6 +36,7 @@ final class Issued {
   }
 
   Checked toChecked() {
-    return new Checked(number, position, droppedAt, List.copyOf(reads));
+    return new Checked(
+        number, position, droppedAt, lateWatchMillis, watchedThrough, List.copyOf(reads));
   }
 }

@@ -22,6 +22,8 @@ final class Observations {
   final Latencies firstResults = new Latencies();
   final Latencies firstResultsWithExisting = new Latencies();
   final Latencies reads = new Latencies();
+  final Latencies unwatchedReads = new Latencies();
+  final Latencies lateWatches = new Latencies();
   final Latencies loopLag = new Latencies();
 
   /** By the second since the start, and only for the progress lines. */

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import org.nearwatch.bench.load.Sampling.Use;
 import org.nearwatch.bench.report.Report.Checked;
 import org.nearwatch.bench.report.Report.Counter;
 import org.nearwatch.workload.Schedule;
@@ -16,6 +17,7 @@ final class Population implements BatchSender.Listener {
   private final Observations seen;
   private final Sampling sampling;
   private final Watchers watchers;
+  private final LateWatches lateWatches;
   private final ChangeFollowers followers;
   private final ResultReader reader;
   private final long loadedTotal;
@@ -32,11 +34,13 @@ final class Population implements BatchSender.Listener {
       Context context,
       Observations seen,
       Watchers watchers,
+      LateWatches lateWatches,
       ChangeFollowers followers,
       ResultReader reader) {
     this.followers = followers;
     this.seen = seen;
     this.watchers = watchers;
+    this.lateWatches = lateWatches;
     this.reader = reader;
     sampling = new Sampling(context.tidewell(), context.options(), context.share());
     loadedTotal = context.tidewell().options().subscriptions;
@@ -50,16 +54,15 @@ final class Population implements BatchSender.Listener {
   @Override
   public void onSubscribed(long number, String id, long position, int dueMillis) {
     boolean surge = number >= Schedule.FIRST_SURGE_SUBSCRIPTION;
-    boolean watched = sampling.isWatched(number);
+    Use use = sampling.useOf(number);
     boolean kept = !surge && idsStillToKeep-- > 0;
     if (number < loadedTotal) {
       loaded++;
     }
-    if (!watched && !kept) {
+    if (use == Use.NONE && !kept) {
       return;
     }
-    var issued =
-        new Issued(number, id, position, dueMillis, watched && sampling.takeAsChecked(number));
+    var issued = new Issued(number, id, position, dueMillis, sampling.takeAsChecked(number, use));
     if (surge || kept) {
       (surge ? crowd : oldest).add(issued);
     }
@@ -67,7 +70,11 @@ final class Population implements BatchSender.Listener {
       checked.add(issued);
       followers.keep(issued);
     }
-    if (watched) {
+    if (use == Use.ONLY_READ) {
+      reader.addUnwatched(issued);
+    } else if (use == Use.WATCHED_LATE) {
+      lateWatches.add(issued);
+    } else if (use == Use.WATCHED) {
       seen.count(Counter.WATCHED, 1);
       (surge ? surgeToWatch : number < loadedTotal ? loadedToWatch : newcomersToWatch).add(issued);
       if (!surge) {

@@ -8,10 +8,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.nearwatch.bench.http.RequestPool;
+import org.nearwatch.bench.report.Latencies;
 import org.nearwatch.bench.report.Report.Counter;
 import org.nearwatch.bench.report.Violations.Promise;
 
-/** Makes default reads of subscriptions drawn from the watched ones. Confined to the driver. */
+/** Makes default reads of subscriptions that are watched, and of others. Confined to the driver. */
 final class ResultReader {
   /** Reads are open loop, so a stall opens connections. This keeps it from becoming a storm. */
   private static final int MAX_CONNECTIONS = 1_000;
@@ -27,6 +28,8 @@ final class ResultReader {
   private final RequestPool pool;
   private final SplittableRandom random;
   private final List<Issued> candidates = new ArrayList<>();
+  private final Unwatched unwatched;
+  private final double unwatchedShare;
 
   ResultReader(Context context, Observations seen, EventLoop loop) {
     this.seen = seen;
@@ -35,10 +38,16 @@ final class ResultReader {
         new RequestPool(
             loop, context.gateways(), context.gateways()::pick, MAX_CONNECTIONS, TIMEOUT_MILLIS);
     random = new SplittableRandom(context.share().index());
+    unwatched = new Unwatched(context.share());
+    unwatchedShare = context.options().unwatchedReadShare;
   }
 
   void add(Issued issued) {
     candidates.add(issued);
+  }
+
+  void addUnwatched(Issued issued) {
+    unwatched.add(issued);
   }
 
   void readOne(int dueMillis) {
@@ -46,11 +55,16 @@ final class ResultReader {
       seen.count(Counter.SKIPPED_READS, 1);
       return;
     }
+    Issued other = random.nextDouble() < unwatchedShare ? unwatched.borrow() : null;
+    if (other != null) {
+      pool.send(new Read(other, dueMillis, seen.unwatchedReads));
+      return;
+    }
     while (!candidates.isEmpty()) {
       int index = random.nextInt(candidates.size());
       Issued issued = candidates.get(index);
       if (!issued.dropSent) {
-        pool.send(new Read(issued, dueMillis));
+        pool.send(new Read(issued, dueMillis, seen.reads));
         return;
       }
       candidates.set(index, candidates.getLast());
@@ -61,9 +75,11 @@ final class ResultReader {
   private final class Read implements RequestPool.Call {
     private final Issued issued;
     private final int dueMillis;
+    private final Latencies waits;
     private final long floor = seen.highestPosition();
 
-    Read(Issued issued, int dueMillis) {
+    Read(Issued issued, int dueMillis, Latencies waits) {
+      this.waits = waits;
       this.issued = issued;
       this.dueMillis = dueMillis;
     }
@@ -99,7 +115,7 @@ final class ResultReader {
 
     private void take(byte[] body) {
       seen.count(Counter.READS, 1);
-      seen.waited(seen.reads, dueMillis);
+      seen.waited(waits, dueMillis);
       try {
         long position = Long.parseLong(AnswerParser.field("position", body, 0, body.length));
         if (position < floor) {

@@ -61,6 +61,7 @@ final class ResumingStream {
   private @Nullable Connection connection;
   private boolean dawdling;
   private int failures;
+  private long lastPosition = Long.MAX_VALUE;
 
   ResumingStream(
       Context context, Observations seen, EventLoop loop, List<Issued> members, boolean slow) {
@@ -98,6 +99,11 @@ final class ResumingStream {
 
   void close() {
     loop.execute(this::finish);
+  }
+
+  /** Closes it once a progress event has reached a position. */
+  void closeAt(long position) {
+    loop.execute(() -> lastPosition = position);
   }
 
   private void finish() {
@@ -216,7 +222,7 @@ final class ResumingStream {
         finish();
         return;
       }
-      if (record.allEnded()) {
+      if (record.allEnded() || record.progress() >= lastPosition) {
         finish();
       } else if (content instanceof LastHttpContent) {
         lose("closed");

@@ -10,13 +10,27 @@ import org.nearwatch.workload.Schedule;
 import org.nearwatch.workload.Tidewell;
 
 /**
- * Chooses which subscriptions are watched, and which of those are checked.
+ * Chooses what is done with each subscription, and which are checked.
  *
- * <p>The loaded and the newcomers are checked at one rate, so that the waits have the mix that
- * watchers really see. Few of those stand in a hotspot, so more are added there; the surge has a
- * sample of its own.
+ * <p>Of the watched, the loaded and the newcomers are checked at one rate, so that the waits have
+ * the mix that watchers really see. Few of those stand in a hotspot, so more are added there; the
+ * surge has a sample of its own.
  */
 final class Sampling {
+  /** What clients do with a subscription. */
+  enum Use {
+    WATCHED,
+    ONLY_READ,
+    WATCHED_LATE,
+    NONE
+  }
+
+  /** Bounds the ids that a long run keeps for each use of the unwatched. */
+  private static final double MOST_KEPT = 1e6;
+
+  /** More are kept than will be used, since they are chosen by chance and some are dropped. */
+  private static final double SPARE = 1.25;
+
   /** Checked members of the surge come in fives, so that few of its streams need a trace. */
   private static final int SURGE_RUN = 5;
 
@@ -26,6 +40,9 @@ final class Sampling {
   private final long watchedLoaded;
   private final double checkedShare;
   private final long surgeStride;
+  private final double onlyReadShare;
+  private final double watchedLateShare;
+  private final double unwatched;
   private final Map<Integer, Integer> hotspotQuota = new LinkedHashMap<>();
 
   Sampling(Tidewell tidewell, RunOptions options, Share share) {
@@ -41,6 +58,11 @@ final class Sampling {
     checkedShare = (double) options.checked / Math.max(1, watchedLoaded + newcomers);
     long inSurge = Math.max(options.checked / 3, options.checked - watchedLoaded - newcomers);
     surgeStride = Math.max(1, schedule.surgeArrivalsBefore(options.seconds()) / inSurge);
+    unwatched = Math.max(1, loaded - watchedLoaded);
+    double toRead = keptFor(options.reads * options.unwatchedReadShare);
+    double toWatch = keptFor(options.lateWatches);
+    onlyReadShare = toRead / Math.max(unwatched, toRead + toWatch);
+    watchedLateShare = toWatch / Math.max(unwatched, toRead + toWatch);
     for (int second = options.settle; second < options.seconds(); second++) {
       hotspotQuota.put(tidewell.atlas().hotspotCity(second), 0);
     }
@@ -48,7 +70,36 @@ final class Sampling {
     hotspotQuota.replaceAll((_, _) -> quota);
   }
 
-  boolean isWatched(long number) {
+  private double keptFor(double perSecond) {
+    return Math.min(MOST_KEPT, SPARE * perSecond * options.seconds());
+  }
+
+  Use useOf(long number) {
+    if (isWatched(number)) {
+      return Use.WATCHED;
+    }
+    double draw = new SplittableRandom(~number).nextDouble();
+    return draw < onlyReadShare
+        ? Use.ONLY_READ
+        : draw < onlyReadShare + watchedLateShare ? Use.WATCHED_LATE : Use.NONE;
+  }
+
+  /** Ask once for each subscription, since a yes may use up a quota. */
+  boolean takeAsChecked(long number, Use use) {
+    return switch (use) {
+      case WATCHED -> takeWatchedAsChecked(number);
+      case ONLY_READ -> isInSample(number, onlyReadShare);
+      case WATCHED_LATE -> isInSample(number, watchedLateShare);
+      case NONE -> false;
+    };
+  }
+
+  private boolean isInSample(long number, double shareOfUnwatched) {
+    return new SplittableRandom(number).nextDouble() * shareOfUnwatched * unwatched
+        < options.checked / 3.0;
+  }
+
+  private boolean isWatched(long number) {
     if (number >= Schedule.FIRST_SURGE_SUBSCRIPTION) {
       return true;
     }
@@ -58,8 +109,7 @@ final class Sampling {
     return (number + 1) * watchedLoaded / loaded > number * watchedLoaded / loaded;
   }
 
-  /** Decides for a watched subscription. Ask once for each, since a yes may use up a quota. */
-  boolean takeAsChecked(long number) {
+  private boolean takeWatchedAsChecked(long number) {
     if (number >= Schedule.FIRST_SURGE_SUBSCRIPTION) {
       return (number - Schedule.FIRST_SURGE_SUBSCRIPTION) / SURGE_RUN % surgeStride == 0;
     }

@@ -100,9 +100,10 @@ public final class ShareRun {
     watchers = new Watchers(context, seen, streamLoops);
     var reader = new ResultReader(context, seen, driver);
     followers = new ChangeFollowers(context, seen, changeLoops);
-    population = new Population(context, seen, watchers, followers, reader);
+    var lateWatches = new LateWatches(context, seen, watchers);
+    population = new Population(context, seen, watchers, lateWatches, followers, reader);
     writer = new BatchSender(context, seen, driver, flooder, population);
-    traffic = new Traffic(context, seen, driver, population, watchers, writer, reader);
+    traffic = new Traffic(context, seen, driver, population, watchers, lateWatches, writer, reader);
     cluster = new ClusterWatch(context, client);
     rendezvous = new Rendezvous(context, client);
     gauges.probe(driver);
@@ -229,6 +230,8 @@ public final class ShareRun {
         seen.firstResults,
         seen.firstResultsWithExisting,
         seen.reads,
+        seen.unwatchedReads,
+        seen.lateWatches,
         gauges.effort());
   }
 

@@ -186,7 +186,9 @@ final class StreamRecord implements EventSplitter.Listener {
     greet(member);
     if (!member.issued.hadFirstResult) {
       member.issued.hadFirstResult = true;
-      if (!slow) {
+      if (member.issued.lateWatchMillis > 0) {
+        seen.waited(seen.lateWatches, member.issued.lateWatchMillis);
+      } else if (!slow) {
         boolean existing = tidewell.filter(member.issued.number).existing();
         seen.waited(
             existing ? seen.firstResultsWithExisting : seen.firstResults, member.issued.dueMillis);

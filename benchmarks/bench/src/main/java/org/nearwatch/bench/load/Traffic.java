@@ -40,6 +40,7 @@ final class Traffic {
   private final EventLoop loop;
   private final Population population;
   private final Watchers watchers;
+  private final LateWatches lateWatches;
   private final BatchSender writer;
   private final ResultReader reader;
   private final Schedule schedule;
@@ -61,6 +62,7 @@ final class Traffic {
   private long crowdArrived;
   private long crowdLeft;
   private long readsSent;
+  private long lateWatchesBegun;
 
   Traffic(
       Context context,
@@ -68,6 +70,7 @@ final class Traffic {
       EventLoop loop,
       Population population,
       Watchers watchers,
+      LateWatches lateWatches,
       BatchSender writer,
       ResultReader reader) {
     this.context = context;
@@ -75,6 +78,7 @@ final class Traffic {
     this.loop = loop;
     this.population = population;
     this.watchers = watchers;
+    this.lateWatches = lateWatches;
     this.writer = writer;
     this.reader = reader;
     schedule = context.tidewell().schedule();
@@ -181,15 +185,21 @@ final class Traffic {
       sendPosts(seconds(slot), seconds(slot + 1), dueMillis);
       lives.heaps().forEach(heap -> sendHeap(heap, seconds(slot), seconds(slot + 1), dueMillis));
     }
-    for (;
-        readsSent < share.partOf((long) (seconds(slot + 1) * context.options().reads));
-        readsSent++) {
+    for (; readsSent < dueThrough(slot, context.options().reads); readsSent++) {
       reader.readOne(dueMillis);
     }
+    for (; lateWatchesBegun < dueThrough(slot, context.options().lateWatches); lateWatchesBegun++) {
+      lateWatches.beginOne(dueMillis);
+    }
+    lateWatches.endThoseDue(dueMillis);
     int gatherSlots = GATHER_MILLIS_PER_SHARE / slotMillis;
     if (slot % gatherSlots == 0 && share.owns(slot / gatherSlots)) {
       watchers.gatherNewcomers();
     }
+  }
+
+  private long dueThrough(int slot, int perSecond) {
+    return share.partOf((long) (seconds(slot + 1) * perSecond));
   }
 
   /** Each kind has its own batch, so that new posts do not wait for the others' lookups. */

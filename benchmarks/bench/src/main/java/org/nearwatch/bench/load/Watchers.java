@@ -100,7 +100,7 @@ final class Watchers {
     openStream(members, every > 0 && sharedStreams++ % every == 1 % every);
   }
 
-  private ResumingStream openStream(List<Issued> members, boolean slow) {
+  ResumingStream openStream(List<Issued> members, boolean slow) {
     var stream = new ResumingStream(context, seen, loops.next(), members, slow);
     seen.count(Counter.STREAMS, 1);
     open.add(stream);

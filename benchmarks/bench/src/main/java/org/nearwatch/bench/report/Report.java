@@ -35,6 +35,8 @@ public record Report(
     Latencies firstResults,
     Latencies firstResultsWithExisting,
     Latencies reads,
+    Latencies unwatchedReads,
+    Latencies lateWatches,
     Effort effort) {
 
   /** The kinds of write. */
@@ -86,8 +88,16 @@ public record Report(
    * A checked subscription.
    *
    * @param droppedAt the position of its unsubscribe, or {@link Long#MAX_VALUE}
+   * @param lateWatchMillis when a watch of it was due, if it was unwatched until then, or else 0
+   * @param watchedThrough the position after which that watch ended, or {@link Long#MAX_VALUE}
    */
-  public record Checked(long number, long position, long droppedAt, List<Shown> reads) {}
+  public record Checked(
+      long number,
+      long position,
+      long droppedAt,
+      int lateWatchMillis,
+      long watchedThrough,
+      List<Shown> reads) {}
 
   /**
    * A result that was shown, or with no matches an {@code end}.

@@ -75,9 +75,23 @@ public final class RunOptions {
   public int reads = 2_000;
 
   @Option(
+      names = "--unwatched-read-share",
+      description =
+          "The share of those whose subscription nobody watches (0.5 with a store, or 0).")
+  public double unwatchedReadShare = 0;
+
+  @Option(
+      names = "--late-watches",
+      description =
+          "Unwatched subscriptions that begin to be watched each second, for 2 s (200 with a store,"
+              + " or 0).")
+  public int lateWatches = 0;
+
+  @Option(
       names = "--checked",
       description =
-          "Watched subscriptions held to brute force, besides more in hotspots and the surge"
+          "Watched subscriptions held to brute force, besides more in hotspots, the surge and"
+              + " the unwatched"
               + " (${DEFAULT-VALUE}).")
   public int checked = 3_000;
 
@@ -96,7 +110,8 @@ public final class RunOptions {
   @Option(
       names = "--max-wait",
       description =
-          "The longest wait for a change that passes the gate, in seconds (${DEFAULT-VALUE}).")
+          "The longest wait for a change or a first result that passes the gate, in seconds"
+              + " (${DEFAULT-VALUE}).")
   public int maxWait = 2;
 
   /** Throws an {@link IllegalArgumentException} that names the first option out of its range. */
@@ -114,6 +129,8 @@ public final class RunOptions {
     require("--away-seconds", awaySeconds, 0, measure - 1);
     require("--flood", flood, 0, 1_000);
     require("--reads", reads, 0, 1e7);
+    require("--unwatched-read-share", unwatchedReadShare, 0, 1);
+    require("--late-watches", lateWatches, 0, 1e6);
     require("--checked", checked, 2_500, 1e7);
     require("--copies", copies, 1, 9);
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.bench.check.ChangeWaits.Kind;
 import org.nearwatch.bench.report.Following;
@@ -51,7 +52,8 @@ class RunFiguresTest {
 
   private record Seen(List<Shown> events, List<Break> breaks) {}
 
-  private static RunFigures figuresOf(List<Seen> seen, List<ClusterSample> cluster) {
+  private static RunFigures figuresOf(
+      List<Seen> seen, List<ClusterSample> cluster, Stored... more) {
     var tidewell = new Tidewell(workload());
     int number =
         IntStream.range(0, 100)
@@ -62,11 +64,14 @@ class RunFiguresTest {
     run.settle = 0;
     run.measure = 10;
     List<Stored> stored =
-        List.of(
-            new Stored(Op.SUBSCRIBE, number, 1, 1, 1, 0, 10),
-            new Stored(Op.POST, 0, 2, 1, 1, 1100, 1110),
-            new Stored(Op.POST, 1, 3, 1, 1, 1200, 1220),
-            new Stored(Op.POST, 2, 4, 1, 1, 1300, 1330));
+        Stream.concat(
+                Stream.of(
+                    new Stored(Op.SUBSCRIBE, number, 1, 1, 1, 0, 10),
+                    new Stored(Op.POST, 0, 2, 1, 1, 1100, 1110),
+                    new Stored(Op.POST, 1, 3, 1, 1, 1200, 1220),
+                    new Stored(Op.POST, 2, 4, 1, 1, 1300, 1330)),
+                Stream.of(more))
+            .toList();
     List<StreamTrace> streams =
         seen.stream()
             .map(
@@ -88,13 +93,15 @@ class RunFiguresTest {
                 run,
                 new Report.Times(10, 20, 1000, 12_000, 0),
                 stored,
-                List.of(new Checked(number, 1, Long.MAX_VALUE, List.of())),
+                List.of(new Checked(number, 1, Long.MAX_VALUE, 0, Long.MAX_VALUE, List.of())),
                 streams,
                 Following.NONE,
                 List.of(),
                 cluster,
                 List.of(),
                 new Violations(),
+                new Latencies(),
+                new Latencies(),
                 new Latencies(),
                 new Latencies(),
                 new Latencies(),
@@ -147,6 +154,19 @@ class RunFiguresTest {
         .doesNotContainKey(Promise.FRESH);
     assertThat(figuresOf(List.of(result(4, 3101, 2, 3, 4)), List.of(), List.of()).violations())
         .containsKey(Promise.FRESH);
+  }
+
+  @Test
+  void aWaitAtTheDoorCountsInTheHeadlineAndTheGate() {
+    RunFigures figures =
+        figuresOf(
+            List.of(new Seen(List.of(result(4, 1400, 2, 3, 4)), List.of())),
+            List.of(),
+            new Stored(Op.SUBSCRIBE, 1000, 5, 1, 1, 2000, 9000));
+    assertThat(figures.freshnessOf(Kind.ALL).max()).isEqualTo(300);
+    assertThat(figures.p99()).isEqualTo(7000);
+    assertThat(figures.max()).isEqualTo(7000);
+    assertThat(figures.violations()).containsKey(Promise.FRESH);
   }
 
   @Test
