@@ -261,6 +261,7 @@ The rest is by subject: [the whole system](#the-whole-system),
 ## Testing
 
 - [tests-side-by-side](tests-side-by-side.md): How CI went from 40 minutes to 11, and why each job has cores of its own.
+- [tests-with-a-store](tests-with-a-store.md): The fault tests run with a store, and bear a busy machine.
 - [simulation-findings](simulation-findings.md): What the seeded simulation found, and which planted bugs it catches.
 - [fault-findings](fault-findings.md): What the tests on real processes found.
 - [fuzzing](fuzzing.md): Fuzzing whole nodes, and its findings.

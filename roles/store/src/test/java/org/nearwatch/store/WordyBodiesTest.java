@@ -5,26 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.SortedMap;
-import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
-import org.nearwatch.core.io.Link;
-import org.nearwatch.core.io.LinkHandler;
-import org.nearwatch.core.io.Network;
 import org.nearwatch.core.record.Records;
-import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.Runs;
 import org.nearwatch.feed.Write;
 import org.nearwatch.storage.Sharding;
 import org.nearwatch.storage.StoreClient;
 
-/** What is asked of the store's bodies is bounded by bytes, in each version of the link. */
+/** What is asked of the store's bodies is bounded by bytes. */
 class WordyBodiesTest {
   private static final byte[] ID = {'x'};
   private static final int SHARD = Sharding.ofId(ID, Rig.SHARDS);
@@ -34,24 +27,22 @@ class WordyBodiesTest {
 
   private final Rig rig = Rig.trimmed("a");
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void aPostComesWithOnlyTheWordsThatItsBodyUses(int version) {
+  @Test
+  void aPostComesWithOnlyTheWordsThatItsBodyUses() {
     long[] positions = {
       store(1, post(WORDY, 0, 100))[0], store(1, post(WORDY, Records.BODY_USES_WORDS, 100))[0]
     };
-    StoreClient client = clientOf(version);
+    StoreClient client = client();
 
     assertThat(ended(ask(client, positions)).answer.values())
         .containsExactly(post("", 0, 100), post("oboe", Records.BODY_USES_WORDS, 100));
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void aPostThatIsTooLongIsToldFromOneThatIsNotKept(int version) {
+  @Test
+  void aPostThatIsTooLongIsToldFromOneThatIsNotKept() {
     long tooLong = store(1, post("oboe", 0, 2000))[0];
     long brief = store(1, post("oboe", 0, 10))[0];
-    StoreClient client = clientOf(version);
+    StoreClient client = client();
 
     Rig.Heard<SortedMap<Long, byte[]>> heard =
         rig.call(reply -> client.shortBodies(SHARD, new long[] {tooLong, 1, brief}, 300, 0, reply));
@@ -60,11 +51,10 @@ class WordyBodiesTest {
     assertThat(heard.answer.values()).containsExactly(new byte[0], post("", 0, 10));
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void callsThatQueueForLongerThanThePatienceAllGetEveryBody(int version) {
+  @Test
+  void callsThatQueueForLongerThanThePatienceAllGetEveryBody() {
     long[] positions = store(20, post("oboe", 0, 16_000));
-    StoreClient client = clientOf(version);
+    StoreClient client = client();
     delayAnswers(50);
 
     var calls = Stream.generate(() -> ask(client, positions)).limit(100).toList();
@@ -72,11 +62,10 @@ class WordyBodiesTest {
     assertThat(calls).allSatisfy(call -> assertThat(ended(call).answer).hasSize(positions.length));
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void asksThatWereGivenUpCountUntilTheyAreAnswered(int version) {
+  @Test
+  void asksThatWereGivenUpCountUntilTheyAreAnswered() {
     long[] positions = store(1, post(WORDY, 0, 100));
-    StoreClient client = clientOf(version);
+    StoreClient client = client();
     delayAnswers(4000);
     Runnable askInVain =
         () ->
@@ -93,7 +82,7 @@ class WordyBodiesTest {
   @Test
   void oneAskReadsFewWordyPosts() {
     long[] positions = store(6, post(WORDY, 0, 100));
-    StoreClient client = clientOf(2);
+    StoreClient client = client();
     double before = rig.figure("s0", "asks_answered_total");
 
     assertThat(ended(ask(client, positions)).answer).hasSize(positions.length);
@@ -127,22 +116,10 @@ class WordyBodiesTest {
     return call;
   }
 
-  /** One whose links have this version, and whose store has all that was written. */
-  private StoreClient clientOf(int version) {
+  /** One whose store has all that was written. */
+  private StoreClient client() {
     Env env = rig.world.node(ASKER).boot();
-    Network network =
-        new Network() {
-          @Override
-          public Link connect(Address to, Format service, LinkHandler handler) {
-            return env.network().connect(to, service.only(version), handler);
-          }
-
-          @Override
-          public void serve(Format service, Function<Link, LinkHandler> acceptor) {
-            env.network().serve(service, acceptor);
-          }
-        };
-    StoreClient client = new StoreClient(env.with(network), PATIENCE_MILLIS, () -> Runs.NONE);
+    StoreClient client = new StoreClient(env, PATIENCE_MILLIS, () -> Runs.NONE);
     client.onPlan(rig.plan());
     Rig.Heard<Long> reached = rig.call(reply -> client.reach(rig.committed, reply));
     assertThat(reached.answer).isNotNull();
