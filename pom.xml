@@ -24,6 +24,7 @@
     <module>common/routing</module>
     <module>common/delivery</module>
     <module>common/changes</module>
+    <module>common/alerts</module>
     <module>common/placement</module>
     <module>common/replica</module>
     <module>common/store</module>

@@ -390,6 +390,31 @@ paths:
         "431": { $ref: "#/components/responses/LongHeaders" }
         "503": { $ref: "#/components/responses/Unavailable" }
         default: { $ref: "#/components/responses/Other" }
+  /v1/alerts:
+    get:
+      operationId: alerts
+      summary: Follow the alerts of all searches
+      description: It needs a store.
+      security: [{ changes: [] }, { operate: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/ChangesAfter" }
+        - { $ref: "#/components/parameters/Run" }
+        - { $ref: "#/components/parameters/Part" }
+        - { $ref: "#/components/parameters/Bookmark" }
+        - { $ref: "#/components/parameters/BookmarkInQuery" }
+      responses:
+        "200":
+          description: Events named alerts and progress; see the schemas AlertsEvent and ProgressEvent. An EventSource and the header Nearwatch-After are as for /v1/changes.
+          content: { text/event-stream: { schema: { type: string } } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/NoCredential" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "409": { $ref: "#/components/responses/Conflict" }
+        "410": { $ref: "#/components/responses/Gone" }
+        "429": { $ref: "#/components/responses/Busy" }
+        "431": { $ref: "#/components/responses/LongHeaders" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+        default: { $ref: "#/components/responses/Other" }
   /v1/feed:
     get:
       operationId: feed
@@ -817,12 +842,17 @@ components:
           - { type: "null" }
           - { type: array, minItems: 1, maxItems: 20, items: { oneOf: [{ $ref: "#/components/schemas/Value" }, { type: "null" }] } }
           - { $ref: "#/components/schemas/Range" }
+    Alerting:
+      description: Every new match alerts, and so does a fall in the attribute that drop names. It needs a store.
+      type: object
+      additionalProperties: false
+      properties: { drop: { type: [string, "null"], minLength: 1, maxLength: 64 } }
     Keywords: { type: array, maxItems: 5, items: { $ref: "#/components/schemas/OptionalName" } }
     OptionalName: { type: [string, "null"], minLength: 1, maxLength: 128, description: At most 128 bytes of UTF-8. }
 
     # What is written. A null is the same as a field that is left out, except in data.
     PostFields:
-      description: At most 16 KiB and 32 levels deep. It needs some text or a keyword.
+      description: At most 16 KiB and 32 levels deep. It needs some text, a keyword or an attribute.
       allOf:
         - type: object
           required: [lat, lon]
@@ -841,20 +871,25 @@ components:
         - anyOf:
             - { type: object, required: [text], properties: { text: { type: string, minLength: 1 } } }
             - { type: object, required: [keywords], properties: { keywords: { type: array, contains: { type: string } } } }
+            - { type: object, required: [attributes], properties: { attributes: { type: object, minProperties: 1 } } }
     SubscriptionFields:
+      description: It needs keywords, or else an all, a where or a within_m that is not empty. It needs k, or else alert.
       type: object
-      required: [lat, lon, keywords, k]
+      required: [lat, lon]
       properties:
         key: { $ref: "#/components/schemas/OptionalName" }
         lat: { $ref: "#/components/schemas/Lat" }
         lon: { $ref: "#/components/schemas/Lon" }
-        keywords: { type: array, minItems: 1, maxItems: 5, items: { $ref: "#/components/schemas/OptionalName" } }
-        k: { $ref: "#/components/schemas/K" }
+        keywords: { type: [array, "null"], minItems: 1, maxItems: 5, items: { $ref: "#/components/schemas/OptionalName" } }
+        k: { oneOf: [{ $ref: "#/components/schemas/K" }, { type: "null" }] }
         within_m: { type: [number, "null"], exclusiveMinimum: 0 }
         where: { oneOf: [{ $ref: "#/components/schemas/Where" }, { type: "null" }] }
         all: { oneOf: [{ $ref: "#/components/schemas/Keywords" }, { type: "null" }] }
         none: { oneOf: [{ $ref: "#/components/schemas/Keywords" }, { type: "null" }] }
         existing: { type: [boolean, "null"] }
+        alert: { oneOf: [{ $ref: "#/components/schemas/Alerting" }, { type: "null" }] }
+        paused: { type: [boolean, "null"] }
+        data: { description: "Any JSON of up to 1 KiB. It comes back in reads, lists and alerts." }
         owner: { $ref: "#/components/schemas/OptionalName" }
     Post:
       unevaluatedProperties: false
@@ -908,7 +943,7 @@ components:
         expires_at: { $ref: "#/components/schemas/Expiry" }
     StoredSubscriptionFields:
       type: object
-      required: [id, lat, lon, keywords, k]
+      required: [id, lat, lon]
       properties:
         id: { type: string }
         lat: { $ref: "#/components/schemas/Lat" }
@@ -920,6 +955,9 @@ components:
         all: { $ref: "#/components/schemas/Keywords" }
         none: { $ref: "#/components/schemas/Keywords" }
         existing: { type: boolean }
+        alert: { $ref: "#/components/schemas/Alerting" }
+        paused: { type: boolean }
+        data: { description: Absent if it had none. }
         owner: { $ref: "#/components/schemas/Name" }
     FeedLine:
       unevaluatedProperties: false
@@ -980,8 +1018,9 @@ components:
         status: { type: integer }
         detail: { type: string }
         position: { $ref: "#/components/schemas/Position", description: "With 412, 428 or fenced: the feed's end." }
+        oldest: { $ref: "#/components/schemas/Position", description: "With 410 for alerts: the position after which they can be read." }
         fenced: { type: boolean, description: "With 409: the source may have been claimed after the position given." }
-        unfinalized: { type: boolean, description: "With 409: the cluster takes no claims until its upgrade is finalized." }
+        unfinalized: { type: boolean, description: "With 409: the cluster cannot do this until its upgrade is finalized." }
         singly: { type: boolean, description: "In a line of a batch: the cause of this 429 or 503 does not hold up other writes." }
         full: { type: boolean, description: "In a line of a batch: the log's disks are full, and still take unsubscribes that come by themselves." }
     LivePost:
@@ -1091,6 +1130,33 @@ components:
             maxItems: 62
             items: { type: number, minimum: 0 }
         posts: { type: array, items: { $ref: "#/components/schemas/LivePost" } }
+    AlertsEvent:
+      type: object
+      required: [post, alerts]
+      additionalProperties: false
+      properties:
+        post: { unevaluatedProperties: false, allOf: [{ $ref: "#/components/schemas/StoredPostFields" }] }
+        previous:
+          description: The post that it replaced.
+          type: object
+          required: [position]
+          additionalProperties: false
+          properties:
+            position: { $ref: "#/components/schemas/Position" }
+            attributes: { $ref: "#/components/schemas/Attributes" }
+        alerts:
+          type: array
+          minItems: 1
+          items:
+            type: object
+            required: [id, cause, distance_m]
+            additionalProperties: false
+            properties:
+              id: { type: string }
+              cause: { enum: [new, entered, drop] }
+              distance_m: { type: number, minimum: 0 }
+              owner: { $ref: "#/components/schemas/Name" }
+              data: { description: "The search's own, if it has any." }
     ProgressEvent:
       type: object
       required: [position]

@@ -32,6 +32,11 @@
     </dependency>
     <dependency>
       <groupId>org.nearwatch</groupId>
+      <artifactId>nearwatch-alerts</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.nearwatch</groupId>
       <artifactId>nearwatch-changes</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -13,6 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>org.nearwatch</groupId>
+      <artifactId>nearwatch-alerts</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.nearwatch</groupId>
       <artifactId>nearwatch-storage</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -31,8 +31,14 @@ export type Value = number | boolean | string;
 export type Subscription = {
     lat: number;
     lon: number;
-    keywords: string[];
-    k: number;
+    /**
+     * May be left out if it has `within_m`, `where` or `all`. The cluster then needs a store.
+     */
+    keywords?: string[];
+    /**
+     * May be left out if it has `alert`. Its result is then always empty.
+     */
+    k?: number;
     /**
      * Makes a repeat harmless. Random if left out.
      */
@@ -64,6 +70,20 @@ export type Subscription = {
      * Your own label, such as a user's id.
      */
     owner?: string;
+    /**
+     * Every new match alerts, and so does a fall in the attribute `drop`.
+     */
+    alert?: {
+        drop?: string;
+    };
+    /**
+     * Its alerts are off.
+     */
+    paused?: boolean;
+    /**
+     * Any JSON of up to 1 KiB. It comes back in reads, lists and alerts.
+     */
+    data?: unknown;
 };
 export type Subscribed = Omit<Subscription, "key"> & {
     id: string;
@@ -205,7 +225,7 @@ export type Watch = {
     close: () => void;
 };
 /**
- * @typedef {object} Post It needs text or keywords.
+ * @typedef {object} Post It needs text, keywords or attributes.
  * @property {number} lat
  * @property {number} lon
  * @property {string} [text]
@@ -222,8 +242,8 @@ export type Watch = {
  * @typedef {object} Subscription
  * @property {number} lat
  * @property {number} lon
- * @property {string[]} keywords
- * @property {number} k
+ * @property {string[]} [keywords] May be left out if it has `within_m`, `where` or `all`. The cluster then needs a store.
+ * @property {number} [k] May be left out if it has `alert`. Its result is then always empty.
  * @property {string} [key] Makes a repeat harmless. Random if left out.
  * @property {number} [within_m] No match is farther than this.
  * @property {Record<string, Value | Value[] | {min?: number, max?: number}>} [where] By attribute.
@@ -231,6 +251,9 @@ export type Watch = {
  * @property {string[]} [none] A match mentions none of these.
  * @property {boolean} [existing] Live posts from before count too. The cluster needs a store.
  * @property {string} [owner] Your own label, such as a user's id.
+ * @property {{drop?: string}} [alert] Every new match alerts, and so does a fall in the attribute `drop`.
+ * @property {boolean} [paused] Its alerts are off.
+ * @property {unknown} [data] Any JSON of up to 1 KiB. It comes back in reads, lists and alerts.
  */
 /** @typedef {Omit<Subscription, "key"> & {id: string, since: number}} Subscribed `since` is its position. */
 /**

@@ -15,7 +15,7 @@ const UNTIDY_PATH = /^.*?((^|\/)\.{0,2}\/|\/\.{1,2}$)/s;
 export { NearwatchError };
 
 /**
- * @typedef {object} Post It needs text or keywords.
+ * @typedef {object} Post It needs text, keywords or attributes.
  * @property {number} lat
  * @property {number} lon
  * @property {string} [text]
@@ -34,8 +34,8 @@ export { NearwatchError };
  * @typedef {object} Subscription
  * @property {number} lat
  * @property {number} lon
- * @property {string[]} keywords
- * @property {number} k
+ * @property {string[]} [keywords] May be left out if it has `within_m`, `where` or `all`. The cluster then needs a store.
+ * @property {number} [k] May be left out if it has `alert`. Its result is then always empty.
  * @property {string} [key] Makes a repeat harmless. Random if left out.
  * @property {number} [within_m] No match is farther than this.
  * @property {Record<string, Value | Value[] | {min?: number, max?: number}>} [where] By attribute.
@@ -43,6 +43,9 @@ export { NearwatchError };
  * @property {string[]} [none] A match mentions none of these.
  * @property {boolean} [existing] Live posts from before count too. The cluster needs a store.
  * @property {string} [owner] Your own label, such as a user's id.
+ * @property {{drop?: string}} [alert] Every new match alerts, and so does a fall in the attribute `drop`.
+ * @property {boolean} [paused] Its alerts are off.
+ * @property {unknown} [data] Any JSON of up to 1 KiB. It comes back in reads, lists and alerts.
  */
 
 /** @typedef {Omit<Subscription, "key"> & {id: string, since: number}} Subscribed `since` is its position. */

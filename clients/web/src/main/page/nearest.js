@@ -251,7 +251,7 @@ export class Nearest {
    * @param {Result} result
    * @param {Search} search
    */
-  #show({ matches }, { k, within_m, existing }) {
+  #show({ matches }, { k = 0, within_m, existing }) {
     const farthest = matches.at(k - 1)?.distance_m;
     const radius = farthest ?? within_m;
     const waiting = `Waiting for ${existing ? "more" : "new"} posts: ${matches.length} of ${k} so far.`;

@@ -75,7 +75,7 @@ export function describe(search) {
  * By the id of each field.
  * @param {Subscription} search
  */
-function fieldsOf({ lat, lon, keywords, k, within_m, where, all = [], none = [] }) {
+function fieldsOf({ lat, lon, keywords = [], k, within_m, where, all = [], none = [] }) {
   return {
     pin: [lat, lon].map((degrees) => degrees.toLocaleString("en", { maximumFractionDigits: 7 })).join(", "),
     keywords: keywords.join(", "),

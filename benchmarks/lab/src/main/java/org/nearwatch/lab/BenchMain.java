@@ -3,6 +3,7 @@ package org.nearwatch.lab;
 import java.util.List;
 import org.nearwatch.bench.BenchCommand;
 import org.nearwatch.cli.Main;
+import org.nearwatch.lab.alerts.AlertBench;
 import org.nearwatch.lab.delivery.DeliveryBench;
 import org.nearwatch.lab.engine.EngineBench;
 import org.nearwatch.lab.gateway.GatewayBench;
@@ -22,6 +23,7 @@ public final class BenchMain {
             .addSubcommand(new EngineBench())
             .addSubcommand(new PlacementBench())
             .addSubcommand(new RoutingBench())
+            .addSubcommand(new AlertBench())
             .addSubcommand(new GatewayBench())
             .addSubcommand(new StormBench())
             .addSubcommand(new DeliveryBench());

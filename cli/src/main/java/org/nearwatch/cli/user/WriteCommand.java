@@ -252,6 +252,24 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
     @Option(names = "--owner", description = "A label of your own, such as a user's id.")
     @Nullable String owner;
 
+    @Option(names = "--alert", description = "Alert for every new match. -k may then be left out.")
+    boolean alert;
+
+    @Option(
+        names = "--alert-drop",
+        paramLabel = "ATTRIBUTE",
+        description = "The same, and for a fall in this attribute too.")
+    @Nullable String drop;
+
+    @Option(names = "--paused", description = "Begin with its alerts off.")
+    @Nullable Boolean paused;
+
+    @Option(
+        names = "--data",
+        paramLabel = "JSON",
+        description = "Any JSON to return with it and its alerts.")
+    @Nullable String data;
+
     @Override
     WriteKind kind() {
       return WriteKind.SUBSCRIBE;
@@ -264,7 +282,12 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
           .put("key", key)
           .put("within_m", within)
           .put("existing", existing)
-          .put("owner", owner);
+          .put("owner", owner)
+          .put("paused", paused);
+      if (alert || drop != null) {
+        fields.putObject("alert").put("drop", drop).removeNulls();
+      }
+      putJson(fields, "data", data);
       putJson(fields, "where", where);
       putKeywords(fields, "all", all);
       putKeywords(fields, "none", none);

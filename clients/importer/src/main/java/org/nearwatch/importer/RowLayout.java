@@ -129,8 +129,8 @@ record RowLayout(
         BigDecimal metres = isNumber ? null : columns.notation.amountOf(name, cell.single(name));
         fields.set(field, metres == null ? cell.json() : fields.numberNode(metres));
       }
-      case "where" -> fields.set(field, cell.object(name).json());
-      case "existing" -> fields.put(field, Typed.truth(name, cell.single(name)));
+      case "where", "alert" -> fields.set(field, cell.object(name).json());
+      case "existing", "paused" -> fields.put(field, Typed.truth(name, cell.single(name)));
       case "keywords", "all", "none" ->
           keywords(name, cell).forEach(fields.withArrayProperty(field)::add);
       case "data" ->

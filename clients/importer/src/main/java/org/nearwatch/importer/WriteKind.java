@@ -24,7 +24,9 @@ public enum WriteKind {
           "all",
           "none",
           "existing",
-          "owner");
+          "owner",
+          "alert",
+          "paused");
 
   private final String op = name().toLowerCase(Locale.ROOT);
 
@@ -52,7 +54,8 @@ public enum WriteKind {
   List<List<String>> neededColumns() {
     return switch (this) {
       case POST, PUT -> List.of(List.of("text", "keywords"));
-      case SUBSCRIBE -> List.of(List.of("keywords"), List.of("k"));
+      case SUBSCRIBE ->
+          List.of(List.of("keywords", "where", "all", "within_m"), List.of("k", "alert"));
     };
   }
 }

@@ -10,7 +10,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A post to send. It needs text or keywords. Without an id, the client gives it a random one.
+ * A post to send. It needs text, keywords or attributes. Without an id, the client gives it a
+ * random one.
  *
  * @param attributes numbers, booleans and strings, on which subscriptions can filter
  */

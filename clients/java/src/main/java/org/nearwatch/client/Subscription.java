@@ -1,30 +1,76 @@
 package org.nearwatch.client;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A subscription to make. Without a key, the client gives it a random one for its own retries.
  *
+ * @param keywords may be empty if it has {@code withinMeters}, {@code where} or {@code all}
+ * @param k may be 0 if it has an {@code alert}. Its result is then always empty
  * @param where for each attribute's name: a value, a list of values, or a {@link Range}
+ * @param data anything that Jackson can write, in up to 1 KiB. It comes back in reads and alerts
  */
 public record Subscription(
     @Nullable String key,
     double lat,
     double lon,
-    List<String> keywords,
-    int k,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> keywords,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int k,
     @JsonProperty("within_m") @Nullable Double withinMeters,
     @Nullable Map<String, ?> where,
     @Nullable List<String> all,
     @Nullable List<String> none,
     @Nullable Boolean existing,
-    @Nullable String owner) {
+    @Nullable String owner,
+    @Nullable Alerting alert,
+    @Nullable Boolean paused,
+    @Nullable Object data) {
 
   /** The numbers between two ends, which are included. Either may be left out. */
   public record Range(@Nullable Number min, @Nullable Number max) {}
+
+  /** Every new match alerts, and so does a match whose attribute {@code drop} has fallen. */
+  public record Alerting(@Nullable String drop) {}
+
+  public Subscription {
+    keywords = Objects.requireNonNullElse(keywords, List.of());
+  }
+
+  /** With no alerts and no data. */
+  public Subscription(
+      @Nullable String key,
+      double lat,
+      double lon,
+      List<String> keywords,
+      int k,
+      @Nullable Double withinMeters,
+      @Nullable Map<String, ?> where,
+      @Nullable List<String> all,
+      @Nullable List<String> none,
+      @Nullable Boolean existing,
+      @Nullable String owner) {
+    this(
+        key,
+        lat,
+        lon,
+        keywords,
+        k,
+        withinMeters,
+        where,
+        all,
+        none,
+        existing,
+        owner,
+        null,
+        null,
+        null);
+  }
 
   public Subscription(@Nullable String key, double lat, double lon, List<String> keywords, int k) {
     this(key, lat, lon, keywords, k, null, null, null, null, null, null);
@@ -34,33 +80,83 @@ public record Subscription(
     return new Subscription(null, lat, lon, List.of(keywords), k);
   }
 
+  /** One that only alerts. */
+  public static Subscription alerting(double lat, double lon, String... keywords) {
+    return of(lat, lon, 0, keywords).withAlert(null);
+  }
+
   public Subscription within(double meters) {
-    return new Subscription(key, lat, lon, keywords, k, meters, where, all, none, existing, owner);
+    return with(options -> options.withinMeters = meters);
   }
 
   public Subscription where(Map<String, ?> conditions) {
-    return new Subscription(
-        key, lat, lon, keywords, k, withinMeters, conditions, all, none, existing, owner);
+    return with(options -> options.where = conditions);
   }
 
   public Subscription withAll(String... words) {
-    return new Subscription(
-        key, lat, lon, keywords, k, withinMeters, where, List.of(words), none, existing, owner);
+    return with(options -> options.all = List.of(words));
   }
 
   public Subscription withNone(String... words) {
-    return new Subscription(
-        key, lat, lon, keywords, k, withinMeters, where, all, List.of(words), existing, owner);
+    return with(options -> options.none = List.of(words));
   }
 
   /** Live posts from before the subscribe count too. */
   public Subscription withExisting() {
-    return new Subscription(
-        key, lat, lon, keywords, k, withinMeters, where, all, none, true, owner);
+    return with(options -> options.existing = true);
   }
 
   public Subscription ownedBy(String label) {
-    return new Subscription(
-        key, lat, lon, keywords, k, withinMeters, where, all, none, existing, label);
+    return with(options -> options.owner = label);
+  }
+
+  /** See {@link Alerting}. */
+  public Subscription withAlert(@Nullable String drop) {
+    return with(options -> options.alert = new Alerting(drop));
+  }
+
+  public Subscription withPaused(boolean isPaused) {
+    return with(options -> options.paused = isPaused);
+  }
+
+  public Subscription withData(Object value) {
+    return with(options -> options.data = value);
+  }
+
+  private Subscription with(Consumer<Options> change) {
+    var options = new Options();
+    change.accept(options);
+    return options.toSubscription();
+  }
+
+  /** A copy of the optional fields, to be changed. */
+  private final class Options {
+    @Nullable Double withinMeters = withinMeters();
+    @Nullable Map<String, ?> where = where();
+    @Nullable List<String> all = all();
+    @Nullable List<String> none = none();
+    @Nullable Boolean existing = existing();
+    @Nullable String owner = owner();
+    @Nullable Alerting alert = alert();
+    @Nullable Boolean paused = paused();
+    @Nullable Object data = data();
+
+    Subscription toSubscription() {
+      return new Subscription(
+          key,
+          lat,
+          lon,
+          keywords,
+          k,
+          withinMeters,
+          where,
+          all,
+          none,
+          existing,
+          owner,
+          alert,
+          paused,
+          data);
+    }
   }
 }

@@ -272,14 +272,16 @@ public final class Engine {
   }
 
   /**
-   * Takes subscribes with spares from before a position, in any order, before any of the feed after
-   * it. Each is short from there, as after a widen with nothing sure.
+   * Takes subscribes from before a position, in any order, before any of the feed after it. Each
+   * that has a k is short from there, as after a widen with nothing sure.
    */
   public void adopt(RecordBatch subscribes, long position) {
     lastPosition = position;
     for (int i = 0; i < subscribes.size(); i++) {
       int record = store.add(subscribes, i);
-      judge.reaches.awaitFill(page(record), Arena.at(record), position);
+      if (Subscriptions.has(page(record), Arena.at(record), Subscriptions.SPARED)) {
+        judge.reaches.awaitFill(page(record), Arena.at(record), position);
+      }
       subscribes.keep(i);
     }
   }
@@ -330,7 +332,7 @@ public final class Engine {
     return record == Blocks.NONE ? null : new SubscriptionView(store.subscriptions).moveTo(record);
   }
 
-  /** Whether any subscription has spares, as all do in a cluster with a store. */
+  /** Whether any subscription has spares, as all with a k do in a cluster with a store. */
   public boolean hasSpares() {
     return store.subscriptions.hasSpared();
   }

@@ -27,8 +27,8 @@ record EngineSnapshot(Store store, long lastPosition, Fates fates) {
   /** Versions before 3 end before the fates, and those before 4 have no extras. */
   private static final Format FORMAT = new Format("engine snapshot", 4);
 
-  /** A key, k, one term, no keywords and an empty result. */
-  private static final int MIN_SUBSCRIPTION_BYTES = 15 + 1 + 5 + 2 + 1;
+  /** A key, k, no terms, no keywords and an empty result. */
+  private static final int MIN_SUBSCRIPTION_BYTES = 15 + 1 + 1 + 2 + 1;
 
   /** Returns what {@link Engine#referencedPositions} would, from the same pass. */
   long[] write(WireWriter out) {
@@ -92,8 +92,7 @@ record EngineSnapshot(Store store, long lastPosition, Fates fates) {
     int k = in.u8();
     require(k >= 1 && k <= Records.MAX_K, position, "a k out of range");
     int[] terms = new int[in.u8()];
-    require(
-        terms.length >= 1 && terms.length <= Records.MAX_SPELLINGS, position, "a bad term count");
+    require(terms.length <= Records.MAX_SPELLINGS, position, "a bad term count");
     for (int i = 0; i < terms.length; i++) {
       terms[i] = in.i32();
       require(!Store.isRepeat(terms, i), position, "a term twice");

@@ -124,9 +124,10 @@ final class Store {
   private static Subscriptions.Shape shape(byte[] data, int at, long position, int fields) {
     SubscriptionKey key = Records.key(data, at, position);
     int k = Records.k(data, at);
-    if (!Records.hasFacts(data, at)) {
+    if (k == 0 || !Records.hasFacts(data, at)) {
+      // One that only alerts has no terms, so its one place stays vacant.
       return new Subscriptions.Shape(
-          key, k, 0, false, ResultSlots.EVERYWHERE, Filters.NONE, Filters.NONE);
+          key, Math.max(1, k), 0, false, ResultSlots.EVERYWHERE, Filters.NONE, Filters.NONE);
     }
     SubscribeFacts facts = SubscribeFacts.of(data, at);
     long cap = ResultSlots.boundKey(facts.cap());

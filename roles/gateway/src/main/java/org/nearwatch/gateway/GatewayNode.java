@@ -15,6 +15,7 @@ import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.alerts.client.AlertClient;
 import org.nearwatch.changes.gateway.ChangeClient;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.Node;
@@ -91,6 +92,7 @@ public final class GatewayNode implements Node {
   private final EventTimes eventTimes = new EventTimes();
   private final PlanFollower plans;
   private final AtomicInteger changeStreams = new AtomicInteger();
+  private final AlertReaders alertReaders = new AlertReaders();
   private final RosterClient roster;
   private final FeedPages pages;
   private final PlanChanger changer;
@@ -322,6 +324,10 @@ public final class GatewayNode implements Node {
     return history;
   }
 
+  public AlertReaders alertReaders() {
+    return alertReaders;
+  }
+
   public ClaimSender claims() {
     return new ClaimSender(writer, plans::plan, time);
   }
@@ -368,16 +374,19 @@ public final class GatewayNode implements Node {
    */
   public Streamer addStreamer(Env env, int threads) {
     Trunks.Berth channels = trunks.lendTo(env);
+    var alerts = new AlertClient(env, alertReaders.streams, Runtime.getRuntime().maxMemory());
     Streamer streamer =
         new Streamer(
             env.loop(),
             loop,
             done -> floor(/* urgent= */ true, done),
             () -> new DeliveryClient(channels, seat, limits.sharedBy(threads), watches),
-            new ChangeClient(env, changeStreams, Runtime.getRuntime().maxMemory()));
+            new ChangeClient(env, changeStreams, Runtime.getRuntime().maxMemory()),
+            alerts);
     loop.execute(
         () -> {
           streamers.add(streamer);
+          alertReaders.add(alerts);
           streamer.follow(plans.plan());
         });
     return streamer;
@@ -490,6 +499,7 @@ public final class GatewayNode implements Node {
     status.figure(
         "linger_millis", streamers.stream().mapToInt(Streamer::lingerMillis).max().orElse(0));
     shares.report(status);
+    alertReaders.report(status);
     history.report(status);
     room.report(status);
     fullDisks.report(status);
@@ -550,6 +560,7 @@ public final class GatewayNode implements Node {
     time.review(heard.clocks(), plans.plan().nodes());
     history.lost.record(plans.plan(), changer);
     shares.read(heard);
+    alertReaders.review(plans.plan(), heard, writer.position());
     fullDisks.review(plans.plan(), heard);
     storeLag.review(plans.plan(), heard, writer.position(), loop.nowMillis());
     if (delivery.reachesEveryGroup()) {
@@ -565,7 +576,7 @@ public final class GatewayNode implements Node {
     Plan plan = plans.plan();
     for (Write write : writes) {
       if (Records.kind(write.record(), 0) == Records.SUBSCRIBE
-          && (SubscribeFacts.spares(write.record(), 0) > 0) != plan.hasStore()) {
+          && SubscribeFacts.needsStore(write.record(), 0) != plan.hasStore()) {
         return false;
       }
     }

@@ -1,5 +1,6 @@
 package org.nearwatch.gateway;
 
+import org.nearwatch.core.record.Records;
 import org.nearwatch.core.wire.FormatLevel;
 
 /**
@@ -21,6 +22,22 @@ public record Keeping(Store store, int level) {
 
   public boolean hasStore() {
     return store == Store.PRESENT;
+  }
+
+  /**
+   * Like {@link #requireStore}, and it also throws until the cluster has come to {@link
+   * Records#SEARCH_LEVEL}.
+   */
+  public void requireSearches(String asked) {
+    requireStore(asked);
+    if (level < Records.SEARCH_LEVEL) {
+      String detail =
+          asked
+              + " needs format level "
+              + Records.SEARCH_LEVEL
+              + ": upgrade every node, and run `nearwatch finalize`";
+      throw new Problem(409, detail).marked("unfinalized");
+    }
   }
 
   /** Throws a {@link Problem} that names what was asked for, unless there is a store. */

@@ -11,6 +11,7 @@ public final class Problem extends RuntimeException {
   private final int status;
   private final long position;
   private final String mark;
+  private final long oldest;
 
   /** Refusals are routine under overload, so a problem has no stack trace. */
   public Problem(int status, String detail) {
@@ -18,12 +19,13 @@ public final class Problem extends RuntimeException {
   }
 
   public Problem(int status, String detail, long position) {
-    this(status, detail, position, "");
+    this(status, detail, position, "", -1);
   }
 
-  private Problem(int status, String detail, long position, String mark) {
+  private Problem(int status, String detail, long position, String mark, long oldest) {
     super(detail, null, false, false);
     this.mark = mark;
+    this.oldest = oldest;
     this.position = position;
     this.status = status;
   }
@@ -46,6 +48,11 @@ public final class Problem extends RuntimeException {
     return new Problem(503, detail);
   }
 
+  /** A reader cannot go on from its position, but could after {@code oldest}. */
+  public static Problem gone(String detail, long oldest) {
+    return new Problem(410, detail, 0, "", oldest);
+  }
+
   public static Problem neverIssued(String id) {
     return new Problem(404, "id " + quote(id) + " was never issued to a subscription");
   }
@@ -63,7 +70,7 @@ public final class Problem extends RuntimeException {
 
   /** The same problem in other words. */
   public Problem saying(String detail) {
-    return new Problem(status, detail, position, mark);
+    return new Problem(status, detail, position, mark, oldest);
   }
 
   /** The HTTP status that goes with it. */
@@ -78,7 +85,12 @@ public final class Problem extends RuntimeException {
 
   /** The same problem, with a member that is true in its document, by which programs know it. */
   public Problem marked(String member) {
-    return new Problem(status, detail(), position, member);
+    return new Problem(status, detail(), position, member, oldest);
+  }
+
+  /** See {@link #gone}; -1 for any other. */
+  public long oldest() {
+    return oldest;
   }
 
   /** Empty if it has none. */

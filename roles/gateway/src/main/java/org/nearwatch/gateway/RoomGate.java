@@ -14,6 +14,7 @@ import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.alerts.index.AlertIndex;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Room;
@@ -49,15 +50,19 @@ final class RoomGate {
    */
   record Refusal(String reason, @Nullable List<Integer> groups) {}
 
-  /** Bytes of one copy of some subscriptions, and in a router, erring high. */
-  record Price(long heap, long disk, long router) {
-    static final Price NOTHING = new Price(0, 0, 0);
+  /**
+   * Bytes of one copy of some subscriptions, in a router, and in a store node's alerts, erring
+   * high.
+   */
+  record Price(long heap, long disk, long router, long store) {
+    static final Price NOTHING = new Price(0, 0, 0, 0);
 
     /** What the nodes count for subscriptions whose keywords are all new to them. */
     static Price of(List<Write> writes) {
       long heap = 0;
       long disk = 0;
       long router = 0;
+      long store = 0;
       for (Write write : writes) {
         byte[] record = write.record();
         if (Records.kind(record, 0) == Records.SUBSCRIBE) {
@@ -65,19 +70,22 @@ final class RoomGate {
           int from = Records.wordsFrom(record, 0);
           int to = Records.wordsTo(record, 0);
           int spellings = 0;
+          long terms = 0;
           for (int start = from, end; start < to; start = end + 1, spellings++) {
             end = Terms.fieldEnd(record, start, to);
-            router += Room.TERM_ON_ROUTER;
-            router += Phrases.isPhrase(record, start, end) ? Room.ofPhraseOnRouter(end - start) : 0;
+            terms += Room.TERM_ON_ROUTER;
+            terms += Phrases.isPhrase(record, start, end) ? Room.ofPhraseOnRouter(end - start) : 0;
           }
           heap +=
               60 * Math.max(Records.MAX_KEYWORDS, spellings)
                   + 26 * k
                   + 2 * (Records.bodyFrom(record, 0) - from);
+          store += SubscribeFacts.alerts(record, 0) ? AlertIndex.mostBytesOf(record, spellings) : 0;
+          router += Records.bringsKeywords(record, 0) ? terms : 0;
           disk += 300 + 82 * k + 2L * record.length;
         }
       }
-      return new Price(heap, disk, router);
+      return new Price(heap, disk, router, store);
     }
 
     boolean isNothing() {
@@ -87,16 +95,20 @@ final class RoomGate {
     long against(Limit limit) {
       if (limit.role() == Role.ROUTER) {
         return router;
+      } else if (limit.role() == Role.STORE) {
+        return store;
       }
       return limit.room() == Room.HEAP ? heap : disk;
     }
 
     Price plus(Price other) {
-      return new Price(heap + other.heap, disk + other.disk, router + other.router);
+      return new Price(
+          heap + other.heap, disk + other.disk, router + other.router, store + other.store);
     }
 
     Price minus(Price other) {
-      return new Price(heap - other.heap, disk - other.disk, router - other.router);
+      return new Price(
+          heap - other.heap, disk - other.disk, router - other.router, store - other.store);
     }
   }
 
@@ -110,6 +122,9 @@ final class RoomGate {
 
   /** Those of single matchers, for each kind of room, the tightest first. */
   private List<List<Limit>> matcherLimits = List.of();
+
+  /** They bind only searches that alert. */
+  private List<Limit> storeLimits = List.of();
 
   private Plan plan = Plan.EMPTY;
 
@@ -165,6 +180,7 @@ final class RoomGate {
     if (routers != null) {
       limits.add(routers.limit());
     }
+    storeLimits = RoomSurvey.stores(plan, roster);
     // Any subscribe may have gone to a group that takes them although nobody counts it.
     if (Set.copyOf(closed).containsAll(sizes.uncounted())) {
       var seen = answered.headMap(counted, true).values();
@@ -197,7 +213,7 @@ final class RoomGate {
               + " nothing was stored",
           null);
     }
-    List<Limit> exceeded = exceededBy(charged.plus(price));
+    List<Limit> exceeded = exceededBy(charged.plus(price), price);
     if (exceeded.isEmpty()) {
       return null;
     }
@@ -208,7 +224,7 @@ final class RoomGate {
     if (groups != null) {
       IntStream.range(0, UNHEARD_GROUPS).forEach(i -> groups.add(plan.nextGroupId() + i));
     }
-    List<Limit> full = exceededBy(price);
+    List<Limit> full = exceededBy(price, price);
     if (full.isEmpty()) {
       Limit limit = exceeded.getFirst();
       return new Refusal(
@@ -250,19 +266,26 @@ final class RoomGate {
 
   void report(NodeStatus.Builder status) {
     status.figure("room_used", used);
-    List<Limit> full = exceededBy(refused);
+    List<Limit> full = exceededBy(refused, refused);
     if (!full.isEmpty()) {
       Limit limit = full.getFirst();
-      String which = groupsBoundBy(full) == null ? "Subscribes" : "Subscribes to its groups";
+      String which =
+          limit.role() == Role.STORE
+              ? "Subscribes that alert"
+              : groupsBoundBy(full) == null ? "Subscribes" : "Subscribes to its groups";
       status.trouble(
           Trouble.Harm.NO_SUBSCRIBES,
           words(limit) + ". " + which + " are refused: " + limit.remedy());
     }
   }
 
-  /** A limit that bounds all groups, or else those of single matchers. */
-  private List<Limit> exceededBy(Price price) {
-    for (Limit limit : limits) {
+  /**
+   * A limit that bounds all groups, or else those of single matchers. {@code own} is the request's
+   * part.
+   */
+  private List<Limit> exceededBy(Price price, Price own) {
+    for (Limit limit :
+        own.store == 0 ? limits : Stream.concat(limits.stream(), storeLimits.stream()).toList()) {
       if (exceeds(price, limit)) {
         return List.of(limit);
       }

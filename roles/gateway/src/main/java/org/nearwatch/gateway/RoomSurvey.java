@@ -85,6 +85,23 @@ record RoomSurvey(double used, List<Limit> limits) {
     return saying(Role.MATCHER, plan, roster);
   }
 
+  /** The room that each store node has for searches that alert. One that is down must come back. */
+  static List<Limit> stores(Plan plan, Roster roster) {
+    return plan.withRole(Role.STORE).stream()
+        .map(member -> lastSaid(roster, member))
+        .filter(said -> said.says(Signal.ROOM_LEFT_BYTES))
+        .map(
+            said ->
+                new Limit(
+                    Role.STORE,
+                    null,
+                    Room.HEAP,
+                    said.get(Signal.ROOM_LEFT_BYTES),
+                    "the heap of " + said.node().name() + " is full of searches that alert",
+                    "give every store node more heap"))
+        .toList();
+  }
+
   private static Map<String, NodeStatus> saying(Role role, Plan plan, Roster roster) {
     Map<String, NodeStatus> nodes = new TreeMap<>();
     for (Member member : plan.withRole(role)) {

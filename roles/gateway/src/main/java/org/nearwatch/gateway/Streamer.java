@@ -4,6 +4,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import org.nearwatch.alerts.client.AlertClient;
+import org.nearwatch.alerts.client.AlertSink;
 import org.nearwatch.changes.gateway.ChangeClient;
 import org.nearwatch.changes.gateway.ChangeSink;
 import org.nearwatch.changes.protocol.Part;
@@ -30,6 +32,7 @@ public final class Streamer {
   private final Consumer<LongConsumer> barrier;
   private final Supplier<DeliveryClient> newClient;
   private final ChangeClient changes;
+  private final AlertClient alerts;
   private DeliveryClient client;
   private int level;
   private volatile long served;
@@ -42,8 +45,10 @@ public final class Streamer {
       Loop nodeLoop,
       Consumer<LongConsumer> barrier,
       Supplier<DeliveryClient> newClient,
-      ChangeClient changes) {
+      ChangeClient changes,
+      AlertClient alerts) {
     this.changes = changes;
+    this.alerts = alerts;
     this.loop = loop;
     this.nodeLoop = nodeLoop;
     this.barrier = barrier;
@@ -51,6 +56,7 @@ public final class Streamer {
     client = start();
     changes.findCopiesIn(group -> client.copiesOf(group));
     changes.proveRestBy(position -> client.feedRestsAt(position));
+    alerts.proveRestBy(position -> client.feedRestsAt(position));
     loop.every(PUBLISH_MILLIS, () -> counts = client.counts());
   }
 
@@ -87,6 +93,17 @@ public final class Streamer {
         () -> sink.refused(GatewayNode.NO_LEADER + "; after needs none"));
   }
 
+  /** The same for alerts. The feed must be known to have come to any other position. */
+  public void alerts(long after, Part part, AlertSink sink) {
+    if (after != GatewayNode.NEWEST) {
+      alerts.open(after, part, sink);
+      return;
+    }
+    findEnd(
+        end -> alerts.open(end, part, sink),
+        () -> sink.refused(GatewayNode.NO_LEADER + "; after needs none"));
+  }
+
   /** The format level of the plan that it last heard. */
   public int level() {
     return level;
@@ -117,6 +134,7 @@ public final class Streamer {
           level = plan.level();
           client.follow(plan);
           changes.follow(plan);
+          alerts.follow(plan);
         });
   }
 
@@ -130,6 +148,7 @@ public final class Streamer {
           long ageMillis = nodeLoop.nowMillis() - askedAtMillis;
           client.feedEnded(position, loop.nowMillis() - ageMillis);
           changes.feedEnded(position);
+          alerts.feedEnded(position);
         });
   }
 
@@ -140,6 +159,7 @@ public final class Streamer {
           client = start();
           old.close();
           changes.startOver();
+          alerts.startOver();
         });
   }
 

@@ -40,6 +40,7 @@ class RoomGateTest {
 
   private final RoomGate gate = new RoomGate();
   private final Roster roster = Roster.empty();
+  private final List<Step> steps = new ArrayList<>();
   private final List<NodeSpec> matchers = new ArrayList<>();
   private final List<Integer> closed = new ArrayList<>();
   private Plan plan = Plan.EMPTY;
@@ -285,6 +286,25 @@ class RoomGateTest {
     assertThat(whyRefuse(THOUSAND)).isNull();
   }
 
+  @Test
+  void aStoreNodesFullHeapStopsOnlyTheSearchesThatAlert() {
+    NodeSpec store = node("store-0", Role.STORE, "s");
+    steps.add(new Step.PutMember(new Member(store, false)));
+    steps.add(new Step.FoundStore(List.of(List.of(store.name()))));
+    cluster(6, i -> "host-" + i, 1);
+    hear(new NodeStatus.Builder(store).figure(Signal.ROOM_LEFT_BYTES, 1000), 0);
+    report(100, MB, AMPLE, 0, AMPLE);
+    var small = new RoomGate.Price(1, 1, 1, 600);
+
+    assertThat(gate.refusal(small)).isNull();
+    gate.charge(small, () -> 100, _ -> {});
+    gate.charge(small, () -> 100, _ -> {});
+    assertThat(gate.refusal(small).reason()).contains("too fast");
+    assertThat(gate.refusal(new RoomGate.Price(1, 1, 1, 2000)).reason())
+        .contains("the heap of store-0 is full");
+    assertThat(whyRefuse(ONE)).isNull();
+  }
+
   private void cluster(int count, IntFunction<String> host, int gateways) {
     IntStream.range(0, count)
         .forEach(
@@ -295,7 +315,7 @@ class RoomGateTest {
     nodes.add(ROUTER);
     hearRouter(Long.MAX_VALUE, AMPLE, /* ready= */ true);
     IntStream.range(0, gateways).forEach(i -> nodes.add(node("gateway-" + i, Role.GATEWAY, "g")));
-    List<Step> steps = new ArrayList<>(List.of(new Step.SetCopies(2)));
+    steps.add(new Step.SetCopies(2));
     nodes.forEach(node -> steps.add(new Step.PutMember(new Member(node, false))));
     for (int i = 0; i < count; i += 2) {
       List<String> holders = List.of(matchers.get(i).name(), matchers.get(i + 1).name());

@@ -108,6 +108,13 @@ final class DiskSpace {
     return freeBytes / 2 < reserveBytes;
   }
 
+  /**
+   * What may still be filled with feed that nobody needs. It leaves the disk well short of tight.
+   */
+  double spareBytes() {
+    return freeBytes - 3.0 * reserveBytes;
+  }
+
   private void measure() {
     env.loop().offload(env.disk()::freeBytes, this::measured, _ -> measured(0));
   }

@@ -479,7 +479,7 @@ final class FeedState {
       return Verdict.REJECTED;
     }
     long read = ordinalOfRead(edit.readAt());
-    if (recent.isStale(edit, read)) {
+    if (recent.isStale(edit, read) || lacksOldAttributes(edit)) {
       return Verdict.STALE;
     }
     boolean withheld = keyless.mayUndo(edit);
@@ -513,13 +513,20 @@ final class FeedState {
   private Verdict storeRepost(long key, long check, long digest, Edit edit) {
     if (!plan.hasStore()) {
       return Verdict.REJECTED;
-    } else if (recent.isStale(edit, ordinalOfRead(edit.readAt()))) {
+    } else if (recent.isStale(edit, ordinalOfRead(edit.readAt())) || lacksOldAttributes(edit)) {
       return Verdict.STALE;
     }
     byte[] post = Objects.requireNonNull(edit.post());
     storePost(key, check, digest, post, 0, post.length);
     trailingRemoves.addAll(edit.removes());
     return Verdict.STORED;
+  }
+
+  /** Its gateway had yet to hear of the level, and no alert could be judged from it. */
+  private boolean lacksOldAttributes(Edit edit) {
+    return plan.level() >= Records.SEARCH_LEVEL
+        && edit.post() != null
+        && edit.removes().stream().anyMatch(remove -> Removal.hasOnlyCodes(remove, 0));
   }
 
   private Verdict storeRefill(long key, long check, byte[] data, int at, int length) {
@@ -625,7 +632,7 @@ final class FeedState {
       return false;
     }
     boolean subscribes = Records.kind(data, at) == Records.SUBSCRIBE;
-    if (subscribes && (SubscribeFacts.spares(data, at) > 0) != plan.hasStore()) {
+    if (subscribes && SubscribeFacts.needsStore(data, at) != plan.hasStore()) {
       return false;
     }
     SubscriptionKey subscription =

@@ -7,7 +7,6 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeStatus;
-import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Address;
@@ -47,6 +46,9 @@ final class Keeper {
   interface Owner {
     /** The position at and before which no matcher needs the feed. */
     long unneededPosition(Ledger ledger);
+
+    /** How much of the newest feed to keep even so. */
+    long keepBytes(Ledger ledger);
 
     /** A ledger has been opened, perhaps past entries that were never applied here. */
     void opened(Ledger ledger);
@@ -344,7 +346,7 @@ final class Keeper {
     worthSaving = false;
     env.loop()
         .offload(
-            open.checkpoint(0, /* caughtUp= */ false),
+            open.checkpoint(0, 0, /* caughtUp= */ false),
             synced -> {
               busy = false;
               durable = synced.point();
@@ -440,8 +442,7 @@ final class Keeper {
     }
     busy = true;
     trimmedAtMillis = now;
-    Loop.Work<?> work =
-        open.trim(owner.unneededPosition(open), settings.get(Setting.RETENTION_BYTES));
+    Loop.Work<?> work = open.trim(owner.unneededPosition(open), owner.keepBytes(open));
     env.loop().offload(work, _ -> busy = false, this::failed);
   }
 
@@ -459,7 +460,7 @@ final class Keeper {
     checkpointAtMillis = env.loop().nowMillis();
     env.loop()
         .offload(
-            open.checkpoint(owner.unneededPosition(open), owner.isReady()),
+            open.checkpoint(owner.unneededPosition(open), owner.keepBytes(open), owner.isReady()),
             synced -> {
               busy = false;
               complained = false;

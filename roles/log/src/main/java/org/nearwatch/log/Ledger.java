@@ -29,6 +29,9 @@ final class Ledger {
   /** The default retention is then 32 files, and one is soon checked or fetched. */
   private static final long LARGEST_SEGMENT_BYTES = 32 << 20;
 
+  /** The feed is kept for alerts up to one such part of their retention too long. */
+  private static final int ALERT_STEPS = 32;
+
   /** One page, which is the least that a file takes. */
   private static final long SMALLEST_SEGMENT_BYTES = 4 << 10;
 
@@ -53,6 +56,7 @@ final class Ledger {
   private final Series ticks;
   private final Series keys;
   private final TickAges ages;
+  private final TickAges alertAges;
   private final WireWriter scratch = new WireWriter();
   private FeedState state;
   private @Nullable Integer loadedChecksum;
@@ -68,7 +72,10 @@ final class Ledger {
     ticks =
         new Series(disk, LogCheckpoint.TICKS, segmentBytes(settings.get(Setting.RETENTION_BYTES)));
     keys = new Series(disk, LogCheckpoint.KEYS, segmentBytes(16L * window));
-    ages = new TickAges(Erasure.of(settings));
+    Erasure erasure = Erasure.of(settings);
+    ages = new TickAges(erasure.stepMillis(), erasure.feedMillis());
+    long alertMillis = 1000 * settings.get(Setting.ALERT_RETENTION_SECONDS);
+    alertAges = new TickAges(Math.max(1000, alertMillis / ALERT_STEPS), alertMillis);
     state = new FeedState(Rules.unnamed(settings), salt);
   }
 
@@ -231,7 +238,7 @@ final class Ledger {
       ticks
           .segments()
           .getLast()
-          .readFirst((start, _, tick) -> ages.note(start, Tick.readStored(tick)));
+          .readFirst((start, _, tick) -> noteAge(start, Tick.readStored(tick)));
     }
     return taken;
   }
@@ -242,7 +249,7 @@ final class Ledger {
       throw new MalformedException("the frame after " + start + " holds another tick");
     }
     loadedChecksum = tick.checksumAfter();
-    ages.note(start, tick);
+    noteAge(start, tick);
   }
 
   /** Files that were begun here and copied on from elsewhere may be of two feeds. */
@@ -292,7 +299,7 @@ final class Ledger {
       tick.writeWithoutChecksums(scratch.clear());
     }
     boolean apart = state.plan().hasStore() && ages.beginsStep(tick);
-    ages.note(framedPosition, tick);
+    noteAge(framedPosition, tick);
     // A leap belongs to the frame that follows it, so that frames leave no gap.
     ticks.add(framedPosition, tick.endPosition(), scratch.array(), scratch.size(), apart);
     framedPosition = tick.endPosition();
@@ -330,6 +337,24 @@ final class Ledger {
     return ages.oldThrough(state.heartbeat().wallMillis());
   }
 
+  private void noteAge(long afterPosition, Tick tick) {
+    ages.note(afterPosition, tick);
+    alertAges.note(afterPosition, tick);
+  }
+
+  /** Of the segments that have a tick from within {@link Setting#ALERT_RETENTION_SECONDS}. */
+  long bytesForAlerts() {
+    long old = oldForAlerts();
+    return ticks.segments().stream()
+        .filter(each -> each.end() > old)
+        .mapToLong(FrameSegment::length)
+        .sum();
+  }
+
+  private long oldForAlerts() {
+    return alertAges.oldThrough(state.heartbeat().wallMillis());
+  }
+
   /** The present state. */
   LogCheckpoint describe() {
     state.write(scratch.clear());
@@ -345,16 +370,18 @@ final class Ledger {
    * Call {@link #synced} with its result. If it finds damage, this ledger is of no more use.
    *
    * @param unneededPosition no matcher needs the feed at or before this
+   * @param keepBytes so much of the newest feed stays anyway, unless it must be erased
    * @param caughtUp it has all that any spare could have
    */
-  Loop.Work<Synced> checkpoint(long unneededPosition, boolean caughtUp) {
+  Loop.Work<Synced> checkpoint(long unneededPosition, long keepBytes, boolean caughtUp) {
     long forgotten = state.keys().oldest() - 1;
     List<FrameSegment> dropped = new ArrayList<>(keys.trim(forgotten, 0));
-    dropped.addAll(ticks.trim(unneededPosition, settings.get(Setting.RETENTION_BYTES)));
+    dropped.addAll(ticks.trim(unneededPosition, keepBytes));
     if (state.plan().hasStore()) {
       dropped.addAll(ticks.trim(Math.min(unneededPosition, oldThrough()), 0));
     }
     ages.forgetBefore(ticks.start());
+    alertAges.forgetBefore(Math.max(ticks.start(), oldForAlerts() - 1));
     List<FrameSegment> grown =
         Stream.concat(
                 ticks.segments().stream().filter(each -> each.end() > synced.position()),

@@ -14,6 +14,7 @@ import org.nearwatch.core.cluster.PresenceBoard;
 import org.nearwatch.core.cluster.PresenceReporter;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Roster;
+import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
@@ -41,6 +42,8 @@ public final class LogNode implements Node {
   private final List<String> otherLogs;
   private final Hosts hosts;
   private final DiskSpace space;
+  private final AlertRetention alerts;
+  private final long retentionBytes;
   private final RaftRetention backlog;
   private final Trimming trimming;
   private final FeedErasure erasure;
@@ -83,6 +86,8 @@ public final class LogNode implements Node {
     trimming = new Trimming(board, spec);
     erasure = new FeedErasure(env, Erasure.of(spec.settings()), board, trimming);
     space = new DiskSpace(env, spec, self, board, this::holdOnSpace);
+    alerts = new AlertRetention(spec.settings(), board, space);
+    retentionBytes = spec.settings().get(Setting.RETENTION_BYTES);
     keeper = new Keeper(env, spec.settings(), peers, new Housekeeping());
     escrow = new Escrow(env, peers, keeper, new Members(), this::noteCommitted);
     stored = new StoredTicks(env.loop(), keeper, escrow);
@@ -161,6 +166,7 @@ public final class LogNode implements Node {
     shortfall.report(status);
     shedding.report(status);
     space.report(status);
+    alerts.report(status);
     consensus.report(status);
   }
 
@@ -413,6 +419,11 @@ public final class LogNode implements Node {
         return Math.max(own, Math.min(end, erasure.review(ledger)));
       }
       return isReady() || !space.isTightHere() ? own : Math.max(own, trimming.trimmedBy(otherLogs));
+    }
+
+    @Override
+    public long keepBytes(Ledger ledger) {
+      return Math.max(retentionBytes, alerts.keepBytes(ledger));
     }
 
     @Override

@@ -2,21 +2,23 @@ package org.nearwatch.log;
 
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.nearwatch.core.cluster.Erasure;
 import org.nearwatch.core.record.Tick;
 
 /**
- * Knows how old the stored ticks are, to a step of the {@link Erasure}. It goes by the times in the
- * ticks, so a restart loses nothing, and all nodes find a step to begin at the same tick.
+ * Knows how old the stored ticks are, to a step. It goes by the times in the ticks, so a restart
+ * loses nothing, and all nodes find a step to begin at the same tick.
  */
 final class TickAges {
-  private final Erasure erasure;
+  private final long stepMillis;
+  private final long oldMillis;
 
   /** The number of each step, by the position after which its ticks begin. */
   private final NavigableMap<Long, Long> steps = new TreeMap<>();
 
-  TickAges(Erasure erasure) {
-    this.erasure = erasure;
+  /** A tick is old at the age of {@code oldMillis}. */
+  TickAges(long stepMillis, long oldMillis) {
+    this.stepMillis = stepMillis;
+    this.oldMillis = oldMillis;
   }
 
   boolean beginsStep(Tick next) {
@@ -35,7 +37,7 @@ final class TickAges {
    * still, though a clock that ran ahead may have dated it later.
    */
   long oldThrough(long wallMillis) {
-    long firstKept = stepOf(wallMillis - erasure.feedMillis());
+    long firstKept = stepOf(wallMillis - oldMillis);
     long through = 0;
     boolean old = false;
     for (var step : steps.entrySet()) {
@@ -53,6 +55,6 @@ final class TickAges {
   }
 
   private long stepOf(long wallMillis) {
-    return Math.floorDiv(wallMillis, erasure.stepMillis());
+    return Math.floorDiv(wallMillis, stepMillis);
   }
 }

@@ -19,12 +19,16 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
+import org.nearwatch.core.plan.PlanChange;
+import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.Fill;
+import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Reach;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.Renewal;
 import org.nearwatch.core.record.SubscribeFacts;
+import org.nearwatch.core.record.Value;
 import org.nearwatch.core.record.Widen;
 import org.nearwatch.feed.Edit;
 import org.nearwatch.feed.Outcome;
@@ -245,6 +249,33 @@ class EditsTest {
     assertThat(log.append(List.of(put("a", null, end), widen(1), fill(1, end, 1), subscribe(4))))
         .extracting(Outcome::status)
         .containsOnly(REJECTED);
+  }
+
+  @Test
+  void fromTheThirdLevelAReplacementMustCarryTheOldAttributes() {
+    foundStore();
+    var price = new PostFacts.Attribute("price", new Value("9"));
+    byte[] priced =
+        Records.post(
+            0,
+            0,
+            new byte[] {'a'},
+            new PostFacts(false, PostFacts.NEVER, "", List.of(price)),
+            new byte[0]);
+    long old = append(post("a")).position();
+    log.propose(new PlanChange(1, List.of(new Step.SetLevel(Records.SEARCH_LEVEL))));
+
+    assertThat(replaceBy(Removal.of(old, priced, Removal.Reason.REPLACED))).isEqualTo(STALE);
+    assertThat(replaceBy(Removal.replaced(old, priced))).isEqualTo(STORED);
+  }
+
+  private Outcome.Status replaceBy(byte[] remove) {
+    Write write = draft("a", Samples.postRecord("new"), null);
+    return append(
+            write.as(
+                new Edit(
+                    end, write.draft().name(), false, 0, List.of(remove), write.draft().post())))
+        .status();
   }
 
   private void foundStore() {

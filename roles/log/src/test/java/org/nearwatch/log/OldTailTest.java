@@ -82,7 +82,7 @@ class OldTailTest implements FeedState.Effects {
 
   @Test
   void aFolderOfALaterReleaseIsNotLookedInto() throws IOException {
-    var _ = ledger.checkpoint(0, /* caughtUp= */ true).call();
+    var _ = ledger.checkpoint(0, 0, /* caughtUp= */ true).call();
     write(List.of(post("old519")));
     check();
   }
@@ -101,7 +101,7 @@ class OldTailTest implements FeedState.Effects {
 
   /** Its state lacks the rules, the oldest key, two checksums and the trail. */
   private void checkpointAsTheOldRelease() throws IOException {
-    LogCheckpoint now = ledger.checkpoint(0, /* caughtUp= */ true).call().checkpoint();
+    LogCheckpoint now = ledger.checkpoint(0, 0, /* caughtUp= */ true).call().checkpoint();
     WireReader in = new WireReader(now.state());
     var _ = Rules.read(in);
     in.varlong();

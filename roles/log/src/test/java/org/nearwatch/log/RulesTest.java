@@ -140,7 +140,7 @@ class RulesTest {
     }
 
     void restart(int window) throws IOException {
-      ledger.checkpoint(0, /* caughtUp= */ true).call();
+      ledger.checkpoint(0, 0, /* caughtUp= */ true).call();
       LogCheckpoint stored = LogCheckpoint.decode(disk.readAll(LogCheckpoint.FILE));
       ledger = Ledger.open(disk, settings(window), window, stored);
     }

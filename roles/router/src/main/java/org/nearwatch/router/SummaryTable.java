@@ -177,7 +177,7 @@ public final class SummaryTable {
           (position, data, at, length) -> {
             byte kind = length == 0 ? 0 : Records.kind(data, at);
             Summary summary =
-                kind == Records.SUBSCRIBE || kind == Records.RESPELL || kind == Records.WIDEN
+                kind == Records.WIDEN || (length > 0 && Records.bringsKeywords(data, at))
                     ? byGroup.get(Records.group(data, at))
                     : null;
             if (summary == null || !summary.readsOnFrom(previous, start)) {

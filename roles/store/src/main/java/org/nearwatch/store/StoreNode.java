@@ -44,6 +44,7 @@ public final class StoreNode implements Node {
   private final IntFunction<StoreSizes> sizes;
   private final SortedMap<Integer, ShardCopy> copies = new TreeMap<>();
   private final StoreServer server;
+  private final AlertKeeper alerts;
   private final RosterClient rosters;
 
   /** Null until the disk has been read, and there is a plan. */
@@ -65,6 +66,7 @@ public final class StoreNode implements Node {
     server =
         new StoreServer(
             env, copies, () -> parts == null ? Long.MIN_VALUE : parts.sweeper.overdueMillis());
+    alerts = new AlertKeeper(env, cluster, copies, Runtime.getRuntime().maxMemory());
     rosters = new RosterClient(env, cluster);
     env.network().serve(Testimony.SERVICE, _ -> new Witness(env, copies));
     KeptFolders.open(env, cluster.logAddresses(), Shelf::isState, this::readDisk);
@@ -114,6 +116,7 @@ public final class StoreNode implements Node {
       parts.shop.report(status);
       parts.shards.report(status);
       parts.sweeper.report(status);
+      alerts.report(status);
       parts.erasure.report(status, copies.values());
     }
   }
@@ -164,6 +167,7 @@ public final class StoreNode implements Node {
 
     private void onProgress() {
       server.review();
+      alerts.review();
       sweeper.review(shards.plan(), copies.values());
     }
 

@@ -132,7 +132,7 @@ class BackupWithStoreIT {
             "--cluster=" + cluster.dir.resolve("description.json")));
   }
 
-  private static Cluster restore(Path backup, String name, String layout, String... counts)
+  static Cluster restore(Path backup, String name, String layout, String... counts)
       throws Exception {
     Path dir = Programs.freshFolder(name);
     run(

@@ -173,6 +173,11 @@ public final class LogFilesTarget implements Target {
     }
 
     @Override
+    public long keepBytes(Ledger ledger) {
+      return SETTINGS.get(Setting.RETENTION_BYTES);
+    }
+
+    @Override
     public boolean isReady() {
       return true;
     }

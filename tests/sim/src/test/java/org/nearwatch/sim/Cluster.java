@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.alerts.client.AlertSink;
 import org.nearwatch.changes.gateway.ChangeSink;
 import org.nearwatch.changes.protocol.Part;
 import org.nearwatch.core.cluster.ClusterSpec;
@@ -254,6 +255,11 @@ final class Cluster {
   void changes(NodeSpec node, long after, Part part, int everyMillis, ChangeSink sink) {
     Streamer streamer = nextStreamer(node);
     call(node, _ -> streamer.changes(after, part, everyMillis, sink));
+  }
+
+  void alerts(NodeSpec node, long after, Part part, AlertSink sink) {
+    Streamer streamer = nextStreamer(node);
+    call(node, _ -> streamer.alerts(after, part, sink));
   }
 
   private Streamer nextStreamer(NodeSpec node) {

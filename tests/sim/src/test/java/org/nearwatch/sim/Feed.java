@@ -225,6 +225,20 @@ final class Feed {
     }
   }
 
+  /** In a cluster with a store, the post at a position, or null. */
+  Listing post(long position) {
+    return postsByPosition.get(position);
+  }
+
+  /** The post with its id that was live until it came, or null. */
+  Listing replacedBy(Listing post) {
+    return postsById.get(post.id()).stream()
+        .filter(old -> old.position < post.position && old.removedAt >= post.position - 1)
+        .filter(old -> Removal.reason(record(old.removedAt), 0) == Removal.Reason.REPLACED)
+        .reduce((_, newer) -> newer)
+        .orElse(null);
+  }
+
   /** Oldest first. */
   List<Listing> liveAt(String id, long position) {
     return postsById.getOrDefault(id, List.of()).stream()

@@ -28,6 +28,12 @@ enum Promise {
   /** No answer is older than its client asked for, or than the event before it. */
   POSITIONS_NEVER_GO_BACK,
 
+  /** By a progress, a reader has every alert that is owed up to there, or is told of the gap. */
+  NO_ALERT_IS_MISSED,
+  /** An alert's search calls for it, with that cause, and its posts are the feed's. */
+  NO_ALERT_IS_FALSE,
+  /** None is repeated on a connection, or is for a post at or before a progress. */
+  NO_ALERT_COMES_TWICE,
   /** Subscribes and repairs never take a matcher past its heap or its disk. */
   NO_MATCHER_OVERFLOWS,
   /** Once faults stop, the cluster becomes healthy by itself. */

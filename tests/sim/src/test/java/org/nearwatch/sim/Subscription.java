@@ -10,6 +10,7 @@ import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.core.record.Tags;
 
 /** A subscription in the feed, and its result at every position by a plain scan of the posts. */
 final class Subscription {
@@ -25,6 +26,7 @@ final class Subscription {
   private final List<String> keywords;
   private final List<List<String>> all = new ArrayList<>();
   private final List<String> none;
+  private final int leastPrice;
   private final int mostPrice;
   private final double[] pin;
 
@@ -54,6 +56,7 @@ final class Subscription {
     }
     none = fields.subList(next, fields.size());
     mostPrice = facts.where().length == 0 ? Traffic.NO_PRICE : Traffic.mostPriceOf(record);
+    leastPrice = facts.where().length == 0 ? 0 : Traffic.leastPriceOf(record);
     pin = Listing.vectorOf(record);
     scanned = facts.existing() ? 0 : posts.size();
   }
@@ -134,16 +137,29 @@ final class Subscription {
   }
 
   private void consider(Listing post) {
-    double[] at = post.vector;
-    Ranked hit = new Ranked(Sphere.rank(at[0] - pin[0], at[1] - pin[1], at[2] - pin[2]), post);
-    if (keywords.stream().anyMatch(post::mentions)
-        && all.stream().allMatch(spellings -> spellings.stream().anyMatch(post::mentions))
-        && none.stream().noneMatch(post::mentions)
-        && (mostPrice == Traffic.NO_PRICE
-            || (post.price != Traffic.NO_PRICE && post.price <= mostPrice))
-        && hit.rank() <= facts.cap()) {
+    if (matches(post)) {
+      Ranked hit = new Ranked(rank(post), post);
       hits.add(-Collections.binarySearch(hits, hit, NEAREST_FIRST) - 1, hit);
     }
+  }
+
+  /** By its words, its price and its place alone. */
+  boolean matches(Listing post) {
+    return (keywords.getFirst().startsWith(" @") || keywords.stream().anyMatch(post::mentions))
+        && all.stream().allMatch(spellings -> spellings.stream().anyMatch(post::mentions))
+        && none.stream().noneMatch(post::mentions)
+        && (mostPrice == Traffic.NO_PRICE || (post.price >= leastPrice && post.price <= mostPrice))
+        && rank(post) <= facts.cap();
+  }
+
+  private double rank(Listing post) {
+    double[] at = post.vector;
+    return Sphere.rank(at[0] - pin[0], at[1] - pin[1], at[2] - pin[2]);
+  }
+
+  /** Of one that alerts: whether a drop in price does. */
+  boolean watchesPrice() {
+    return facts.tags().get(Tags.Tag.ALERT).length > 0;
   }
 
   @Override

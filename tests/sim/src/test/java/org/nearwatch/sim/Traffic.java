@@ -6,10 +6,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.nearwatch.core.geo.Sphere;
+import org.nearwatch.core.record.ImpliedKeywords;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
+import org.nearwatch.core.record.Tags;
 import org.nearwatch.core.record.Value;
 import org.nearwatch.core.record.Where;
 import org.nearwatch.core.wire.Bytes;
@@ -68,12 +71,22 @@ final class Traffic {
   private final Offering offering;
   private final LongSupplier wallMillis;
   private Place hotspot;
+  private boolean hasAlerts;
 
   Traffic(Dice dice, Offering offering, LongSupplier wallMillis) {
     this.dice = dice;
     this.offering = offering;
     this.wallMillis = wallMillis;
     hotspot = dice.any(TOWNS);
+  }
+
+  /** From now on half of the subscribes may alert, or have no keyword. It needs a store. */
+  void beginAlerts() {
+    hasAlerts = true;
+  }
+
+  boolean hasAlerts() {
+    return hasAlerts;
   }
 
   void moveHotspot() {
@@ -120,6 +133,9 @@ final class Traffic {
       keywords.add(keyword());
     }
     int k = dice.of(1, 1, 2, 3, 5, 20);
+    if (hasAlerts && dice.oneIn(2)) {
+      return search(place, dice.oneIn(2) ? 0 : k, keywords.toString(), serial);
+    }
     return offering != Offering.PLAIN && dice.oneIn(3)
         ? filtered(place, k, keywords, serial)
         : subscribe(place, k, keywords.toString(), serial);
@@ -136,15 +152,51 @@ final class Traffic {
     if (mostPrice != NO_PRICE) {
       where.between("price", null, new Value(Integer.toString(mostPrice)));
     }
-    double cap =
-        dice.oneIn(2)
-            ? Sphere.largestRankWithin(dice.of(1, 2500, 250_000, 5_000_000))
-            : Double.POSITIVE_INFINITY;
+    double cap = cap();
     var facts =
         new SubscribeFacts(spares(k), existing(), cap, keywords, all, new byte[0], where.toBytes());
     byte[] body = new WireWriter().i32(serial).i32(mostPrice).toBytes();
     return Records.subscribe(
         place.latE7(), place.lonE7(), k, words.toString().getBytes(UTF_8), facts, body);
+  }
+
+  private byte[] search(Place place, int k, String keywords, int serial) {
+    int least = dice.below(10);
+    int most = dice.oneIn(2) ? least + dice.below(4) : NO_PRICE;
+    Where where = new Where();
+    if (most != NO_PRICE) {
+      where.anyOf(
+          "price",
+          IntStream.rangeClosed(least, most).mapToObj(price -> new Value(price + ".0")).toList());
+    }
+    byte[] words = dice.oneIn(2) ? ImpliedKeywords.of(where.toBytes()) : keywords.getBytes(UTF_8);
+    int fields = Records.countFields(words, 0, words.length);
+    if (dice.oneIn(4)) {
+      words = (new String(words, UTF_8) + "\n" + keyword()).getBytes(UTF_8);
+    }
+    Tags tags = Tags.NONE;
+    if (k == 0 || dice.oneIn(2)) {
+      tags = tags.with(Tags.Tag.ALERT, (dice.oneIn(3) ? "" : "price").getBytes(UTF_8));
+      tags = dice.oneIn(10) ? tags.with(Tags.Tag.PAUSED, new byte[0]) : tags;
+    }
+    var facts =
+        new SubscribeFacts(
+            k == 0 ? 0 : spares(k),
+            k > 0 && existing(),
+            cap(),
+            fields,
+            new int[0],
+            new byte[0],
+            where.toBytes(),
+            tags);
+    byte[] body = new WireWriter().i32(serial).i32(most).i32(least).toBytes();
+    return Records.subscribe(place.latE7(), place.lonE7(), k, words, facts, body);
+  }
+
+  private double cap() {
+    return dice.oneIn(2)
+        ? Sphere.largestRankWithin(dice.of(1, 2500, 250_000, 5_000_000))
+        : Double.POSITIVE_INFINITY;
   }
 
   /**
@@ -161,6 +213,12 @@ final class Traffic {
   /** The limit of a subscribe that has a {@code where}, as its body repeats it. */
   static int mostPriceOf(byte[] subscribe) {
     return Bytes.getInt(subscribe, Records.bodyFrom(subscribe, 0) + Integer.BYTES);
+  }
+
+  /** Its lower limit, which is 0 unless the body goes on with one. */
+  static int leastPriceOf(byte[] subscribe) {
+    int at = Records.bodyFrom(subscribe, 0) + 2 * Integer.BYTES;
+    return at < subscribe.length ? Bytes.getInt(subscribe, at) : 0;
   }
 
   /** One of a crowd on one pin with one word. */

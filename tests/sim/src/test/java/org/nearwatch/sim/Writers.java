@@ -220,7 +220,10 @@ final class Writers {
     cluster.call(
         dice.any(cluster.all(Role.GATEWAY)),
         gateway -> {
-          if (gateway.write(writes, outcomes -> answered(batch, outcomes)) != null) {
+          // As over HTTP. A gateway with no plan would not look for the post that a new one
+          // replaces.
+          boolean isTooEarly = traffic.hasAlerts() && !gateway.view().plan().hasStore();
+          if (isTooEarly || gateway.write(writes, outcomes -> answered(batch, outcomes)) != null) {
             trace.count("write: refused as a whole");
             batch.forEach(this::refused);
           }

@@ -25,6 +25,8 @@ public enum Setting {
   /** How much of the newest feed is kept even when no checkpoint needs it. */
   RETENTION_BYTES(1L << 30, 0, Long.MAX_VALUE),
 
+  /** For how long the feed is kept for readers of alerts, while any search alerts. */
+  ALERT_RETENTION_SECONDS(86_400, 0, 1L << 32),
   /** For how many positions a post's id or a subscribe's key is remembered. */
   RETRY_WINDOW_POSITIONS(16_000_000, 1, 1 << 28),
 

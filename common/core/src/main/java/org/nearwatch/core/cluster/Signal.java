@@ -46,8 +46,8 @@ public enum Signal {
   /** 1 while a gateway holds back posts that come no faster than they used to. */
   POSTS_CROWDED_OUT,
   /**
-   * The heap that a matcher or a router can still give to subscriptions; negative if it has too
-   * many.
+   * The heap that a matcher, a router or a store node can still give to subscriptions; negative if
+   * it has too many.
    */
   ROOM_LEFT_BYTES,
   /** By how much a matcher's largest copy may grow, and still be checkpointed and split. */
@@ -66,6 +66,10 @@ public enum Signal {
   ERASURE_LATE,
   /** 1 while files that only an operator may delete have removed posts that are due. */
   SET_ASIDE_OVERDUE,
+  /** 1 while a search in a store node's shards may alert. */
+  ALERTING,
+  /** 1 while a log node cannot keep the feed for all of {@code alert_retention_seconds}. */
+  ALERT_RETENTION_SHORT,
   STORED_BYTES,
   SHARDS;
 

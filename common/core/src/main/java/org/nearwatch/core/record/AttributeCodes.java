@@ -2,6 +2,7 @@ package org.nearwatch.core.record;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.nearwatch.core.wire.WireReader;
 
 /**
@@ -85,6 +86,16 @@ public final class AttributeCodes {
         ? ofNumber(Value.part(in.array(), at, 0))
         : Integer.MAX_VALUE
             - Math.floorMod(Terms.of(in.array(), at, in.offset()), Integer.MAX_VALUE - GREATEST);
+  }
+
+  static boolean isOfNumber(int code) {
+    return code <= GREATEST;
+  }
+
+  /** It is true of a few strings too. */
+  static boolean isOfBoolean(int code) {
+    return Stream.of("true", "false")
+        .anyMatch(json -> code == readValue(new WireReader(new Value(json).encoded())));
   }
 
   private static int ofNumber(double number) {

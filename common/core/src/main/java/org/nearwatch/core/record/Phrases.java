@@ -54,6 +54,7 @@ public final class Phrases {
   private long stale;
 
   private long phraseBytes;
+  private int implied;
 
   private final Int2ObjectOpenHashMap<Phrase> byTerm = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectOpenHashMap<Phrase> byLetters = new Int2ObjectOpenHashMap<>();
@@ -69,9 +70,11 @@ public final class Phrases {
     otherWords = words;
   }
 
-  /** Whether a keyword has more than one word, or is a very long one. */
+  /** Whether a keyword has more than one word, is a very long one, or is implied. */
   public static boolean isPhrase(byte[] data, int from, int to) {
-    return to - from > LONGEST_PLAIN_WORD || Terms.wordEnd(data, from, to) < to;
+    return to - from > LONGEST_PLAIN_WORD
+        || Terms.wordEnd(data, from, to) < to
+        || ImpliedKeywords.is(data, from, to);
   }
 
   /** Adds a keyword, unless it is here. The array is kept. */
@@ -81,10 +84,8 @@ public final class Phrases {
       words.add(term);
       return;
     }
-    for (Phrase known = byTerm.get(term); known != null; known = known.nextOfTerm) {
-      if (Arrays.equals(known.bytes, keyword)) {
-        return;
-      }
+    if (find(term, keyword) != null) {
+      return;
     }
     var phrase = new Phrase(keyword);
     phrase.nextOfTerm = byTerm.put(term, phrase);
@@ -95,6 +96,29 @@ public final class Phrases {
     count(keyword, 1);
     mark(keyword);
     refit();
+  }
+
+  private @Nullable Phrase find(int term, byte[] keyword) {
+    Phrase known = byTerm.get(term);
+    while (known != null && !Arrays.equals(known.bytes, keyword)) {
+      known = known.nextOfTerm;
+    }
+    return known;
+  }
+
+  /** Gives those of a post's or a remove's {@link ImpliedKeywords} that are here. */
+  void findImplied(byte[] data, int at, Consumer<byte[]> keywords) {
+    if (implied > 0) {
+      ImpliedKeywords.forEach(
+          data,
+          at,
+          keyword -> {
+            Phrase known = find(Terms.of(keyword, 0, keyword.length), keyword);
+            if (known != null) {
+              keywords.accept(known.bytes);
+            }
+          });
+    }
   }
 
   /** Adds a subscribe's keywords. */
@@ -149,6 +173,7 @@ public final class Phrases {
     int own = Math.max(1, gaps) + (phrase.length - gaps) / LETTERS_A_MARK;
     marks += (long) sign * own;
     stale += sign < 0 ? own : 0;
+    implied += ImpliedKeywords.is(phrase, 0, phrase.length) ? sign : 0;
     phraseBytes += (long) sign * (PHRASE_BYTES + phrase.length);
   }
 

@@ -17,7 +17,8 @@ import org.nearwatch.core.geo.Sphere;
  * are first asked for.
  *
  * <p>A term's bytes stand in its record's array, unless it is <em>loose</em>: a keyword in one of
- * the post's other spellings, which has an array of its own.
+ * the post's other spellings, or an {@linkplain ImpliedKeywords implied} one, which has an array of
+ * its own.
  */
 public final class RecordBatch {
   private int size;
@@ -233,7 +234,9 @@ public final class RecordBatch {
     addBare(position, data, at, length);
     if (Records.isPostOrRemove(data, at) && !PostFacts.isOverdue(data, at)) {
       int from = Records.wordsFrom(data, at);
-      return finder.find(position, data, from, Records.wordsTo(data, at), mostTerms);
+      boolean isWhole = finder.find(position, data, from, Records.wordsTo(data, at), mostTerms);
+      phrases.findImplied(data, at, this::addLooseTerm);
+      return isWhole;
     } else if (Records.bringsKeywords(data, at)) {
       addKeywords(data, Records.wordsFrom(data, at), Records.wordsTo(data, at));
       if (learns) {

@@ -229,9 +229,9 @@ public final class Records {
     return kind(data, at) == POST || data[at] == REMOVE;
   }
 
-  /** Whether its words are keywords that its group seeks from here on. */
+  /** Whether its words are keywords that its group seeks from here on. With no k, it seeks none. */
   public static boolean bringsKeywords(byte[] data, int at) {
-    return kind(data, at) == SUBSCRIBE || data[at] == RESPELL;
+    return (kind(data, at) == SUBSCRIBE && k(data, at) > 0) || data[at] == RESPELL;
   }
 
   public static boolean hasFacts(byte[] data, int at) {

@@ -141,6 +141,20 @@ public record SubscribeFacts(
     return Records.hasFacts(data, at) && (data[Records.factsFrom(data, at)] & EXISTING) != 0;
   }
 
+  /** Whether posts alert it just now. */
+  public static boolean alerts(byte[] data, int at) {
+    if (!Records.hasFacts(data, at) || (data[Records.factsFrom(data, at)] & TAGGED) == 0) {
+      return false;
+    }
+    Tags tags = of(data, at).tags;
+    return tags.has(Tags.Tag.ALERT) && !tags.has(Tags.Tag.PAUSED);
+  }
+
+  /** Whether it was made for a feed with a store, or else for one with none. */
+  public static boolean needsStore(byte[] data, int at) {
+    return spares(data, at) > 0 || Records.k(data, at) == 0;
+  }
+
   static int keywords(byte[] data, int at) {
     return data[Records.factsFrom(data, at) + KEYWORDS];
   }

@@ -122,7 +122,10 @@ final class TermFinder {
   }
 
   /** Gives the known keywords that a post mentions although their bytes may not stand in it. */
-  void findLoose(byte[] data, int from, int to, Consumer<byte[]> keywords) {
+  void findLoose(byte[] data, int at, Consumer<byte[]> keywords) {
+    phrases.findImplied(data, at, keywords);
+    int from = Records.wordsFrom(data, at);
+    int to = Records.wordsTo(data, at);
     if (Respelling.isIn(data, from, to)) {
       var _ = split(data, from, to);
       findLoose(keywords);
@@ -147,9 +150,14 @@ final class TermFinder {
     }
   }
 
-  /** Whether a keyword begins at one of a post's words. A post is split once for many keywords. */
+  /**
+   * Whether a keyword begins at one of a post's words. A post is split once for many keywords. An
+   * implied one is left to its search's filter.
+   */
   boolean mentions(byte[] data, int from, int to, byte[] keyword, int keyFrom, int keyTo) {
-    if (!batch.filling().equals(splitIn) || from != splitFrom) {
+    if (ImpliedKeywords.is(keyword, keyFrom, keyTo)) {
+      return true;
+    } else if (!batch.filling().equals(splitIn) || from != splitFrom) {
       splitWords = split(data, from, to);
       splitIn = batch.filling();
       splitFrom = from;

@@ -61,6 +61,12 @@ public final class Terms {
    * The log counts words and not phrases, and stored ids and plans hold what it chose.
    */
   public static int anchorOf(byte[] data, int from, int to) {
+    int word = longestWord(data, from, to);
+    return of(data, word, wordEnd(data, word, to));
+  }
+
+  /** Where the first longest word of a keyword starts. */
+  public static int longestWord(byte[] data, int from, int to) {
     int bestFrom = from;
     int bestTo = from;
     for (int start = from; start < to; ) {
@@ -71,7 +77,7 @@ public final class Terms {
       }
       start = end + 1;
     }
-    return of(data, bestFrom, bestTo);
+    return bestFrom;
   }
 
   /** The end of the word that starts at {@code from}. */

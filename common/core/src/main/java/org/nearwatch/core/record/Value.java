@@ -38,7 +38,7 @@ public record Value(String json) {
     return compareNumbers(encoded(), 0, other.encoded(), 0) > 0;
   }
 
-  private byte[] encoded() {
+  byte[] encoded() {
     WireWriter out = new WireWriter();
     write(out);
     return out.array();

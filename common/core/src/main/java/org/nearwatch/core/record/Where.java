@@ -65,6 +65,31 @@ public final class Where {
     return at != FAILS;
   }
 
+  /**
+   * Whether an attribute is a number in two sets of them, and lower in the first. Its name is at
+   * {@code names[at]}, after its length.
+   */
+  public static boolean isLower(byte[] names, int at, WireReader now, WireReader before) {
+    int value = findNumber(names, at, now);
+    int old = findNumber(names, at, before);
+    return value >= 0
+        && old >= 0
+        && Value.compareNumbers(now.array(), value, before.array(), old) < 0;
+  }
+
+  private static int findNumber(byte[] names, int at, WireReader attributes) {
+    int from = attributes.offset();
+    int value =
+        find(
+            names,
+            at,
+            Value.afterBytes(names, at),
+            attributes.array(),
+            from,
+            from + attributes.remaining());
+    return value >= 0 && Value.isNumber(attributes.array(), value) ? value : -1;
+  }
+
   /** The offset of the value of the attribute with this name, or -1. */
   private static int find(
       byte[] filter, int name, int nameEnd, byte[] attributes, int from, int to) {

@@ -79,8 +79,7 @@ public final class WholeTick {
           if (room[0] >= 0 && Records.isPostOrRemove(data, at)) {
             finder.findLoose(
                 data,
-                Records.wordsFrom(data, at),
-                Records.wordsTo(data, at),
+                at,
                 term -> room[0] -= room[0] >= 0 && loose.add(term) ? bytesOfLoose(term) : 0);
           }
         });
@@ -266,8 +265,7 @@ public final class WholeTick {
       if (hasSpans) {
         spanFrom = Records.wordsFrom(tick.data(), at);
         forgetSeen();
-        int to = Records.wordsTo(tick.data(), at);
-        looseFinder.findLoose(tick.data(), spanFrom, to, looseTerms::add);
+        looseFinder.findLoose(tick.data(), at, looseTerms::add);
       }
     }
 

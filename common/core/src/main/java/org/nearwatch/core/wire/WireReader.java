@@ -116,6 +116,12 @@ public final class WireReader {
     return Arrays.copyOfRange(data, from, from + length);
   }
 
+  /** Passes over what {@link #bytes} would copy, and gives a reader of it. */
+  public WireReader section() {
+    int length = varint();
+    return new WireReader(data, skip(length), length);
+  }
+
   public String string() {
     int length = varint();
     return new String(data, skip(length), length, UTF_8);

@@ -29,6 +29,7 @@ enum Endpoint {
   WATCH("POST /v1/watch?lastEventId&progress_ms&upload&piece&pieces", Right.SUBSCRIBE),
   READ_TOKEN("POST /v1/subscriptions/{id}/token?ttl_s", Right.SUBSCRIBE),
   CHANGES("GET /v1/changes?after&part&every_ms&lastEventId&run", Right.CHANGES),
+  ALERTS("GET /v1/alerts?after&part&lastEventId&run", Right.CHANGES),
   FEED("GET /v1/feed?after&limit&run", OPERATE),
   CLUSTER("GET /v1/cluster", OPERATE),
   FINALIZE("POST /v1/cluster/finalize", OPERATE),
@@ -80,7 +81,7 @@ enum Endpoint {
   boolean givesPositions() {
     return switch (this) {
       case POST, PUT_POST, WITHDRAW, SUBSCRIBE, UNSUBSCRIBE, BATCH -> true;
-      case SOURCE, CLAIM, LIVE_POST, RESULT, EVENTS, WATCH, CHANGES, FEED -> true;
+      case SOURCE, CLAIM, LIVE_POST, RESULT, EVENTS, WATCH, CHANGES, ALERTS, FEED -> true;
       default -> false;
     };
   }

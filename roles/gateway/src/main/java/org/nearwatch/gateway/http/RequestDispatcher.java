@@ -183,6 +183,7 @@ final class RequestDispatcher {
       case SOURCE -> sources.look(exchange, variable);
       case CLAIM -> sources.claim(exchange, variable);
       case CHANGES -> ChangeCall.start(shared, exchange, caller, query);
+      case ALERTS -> AlertCall.start(shared, exchange, caller, query);
       case FEED -> operator.feed(exchange, query);
       case CLUSTER -> operator.cluster(exchange);
       case PLAN -> operator.plan(exchange);

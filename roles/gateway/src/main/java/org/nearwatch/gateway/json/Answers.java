@@ -134,6 +134,9 @@ public final class Answers {
     if (problem.position() > 0) {
       out.raw(",\"position\":").number(problem.position());
     }
+    if (problem.oldest() >= 0) {
+      out.raw(",\"oldest\":").number(problem.oldest());
+    }
     if (!problem.mark().isEmpty()) {
       out.raw(",\"").raw(problem.mark()).raw("\":true");
     }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,8 +14,10 @@ import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.nearwatch.core.geo.Sphere;
+import org.nearwatch.core.record.ImpliedKeywords;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
+import org.nearwatch.core.record.Tags;
 import org.nearwatch.core.record.Terms;
 import org.nearwatch.core.record.Value;
 import org.nearwatch.core.record.Where;
@@ -35,6 +38,7 @@ final class FilterFields {
   private double cap;
   private boolean existing;
   private byte[] owner = new byte[0];
+  private Tags tags = Tags.NONE;
 
   FilterFields() {
     reset();
@@ -54,10 +58,24 @@ final class FilterFields {
     cap = Double.POSITIVE_INFINITY;
     existing = false;
     owner = new byte[0];
+    tags = Tags.NONE;
   }
 
   boolean wantsExisting() {
     return existing;
+  }
+
+  boolean alerts() {
+    return tags.has(Tags.Tag.ALERT);
+  }
+
+  boolean isPaused() {
+    return tags.has(Tags.Tag.PAUSED);
+  }
+
+  /** Whether they ask enough of a post for a search with no keywords. */
+  boolean narrow() {
+    return all.spellingCount() > 0 || where.toBytes().length > 0 || given.containsKey("within_m");
   }
 
   void read(String field, ObjectReader value) throws IOException {
@@ -71,6 +89,8 @@ final class FilterFields {
           case "none" -> keywords(value, none);
           case "existing" -> existing(value);
           case "owner" -> owner(value);
+          case "alert" -> alert(value);
+          case "paused" -> paused(value);
           default -> throw new IllegalStateException("no rule reads the field " + field);
         };
     given.put(field, json);
@@ -94,6 +114,29 @@ final class FilterFields {
     String escaped = JsonOut.escape(value.name());
     owner = escaped.getBytes(UTF_8);
     return '"' + escaped + '"';
+  }
+
+  private String alert(ObjectReader value) throws IOException {
+    tags = tags.with(Tags.Tag.ALERT, new byte[0]);
+    SortedMap<String, String> json = new TreeMap<>();
+    value.forEachAttribute(
+        Integer.MAX_VALUE,
+        name -> {
+          if (!name.equals("drop")) {
+            throw Problem.invalid(
+                "alert", "an object with drop, or with nothing", "one with " + Problem.quote(name));
+          } else if (!value.isNull()) {
+            String attribute = value.attributeName();
+            tags = tags.with(Tags.Tag.ALERT, attribute.getBytes(UTF_8));
+            json.put(name, '"' + attribute + '"');
+          }
+        });
+    return object(json, "{", "}");
+  }
+
+  private String paused(ObjectReader value) throws IOException {
+    tags = value.bool() ? tags.with(Tags.Tag.PAUSED, new byte[0]) : tags;
+    return String.valueOf(isPaused());
   }
 
   private static String keywords(ObjectReader value, KeywordList into) throws IOException {
@@ -172,12 +215,26 @@ final class FilterFields {
     }
   }
 
-  /** The subscribe's record, which has facts only if it needs them. */
-  byte[] record(int latE7, int lonE7, int k, int spares, KeywordList keywords, byte[] body) {
+  /**
+   * The subscribe's record, which has facts only if it needs them. With no keywords, the first of
+   * {@code all} takes their place, or else the {@link ImpliedKeywords} do.
+   */
+  byte[] record(
+      int latE7, int lonE7, int k, int spares, KeywordList keywords, byte[] data, byte[] body) {
     if (given.isEmpty() && spares == 0) {
       return Records.subscribe(latE7, lonE7, k, keywords.words(), body);
     }
     WireWriter words = new WireWriter();
+    int sought = keywords.spellingCount();
+    int[] demands = all.sizes();
+    if (sought == 0 && demands.length > 0) {
+      sought = demands[0];
+      demands = Arrays.copyOfRange(demands, 1, demands.length);
+    } else if (sought == 0) {
+      byte[] implied = ImpliedKeywords.of(where.toBytes());
+      sought = Records.countFields(implied, 0, implied.length);
+      words.raw(implied, 0, implied.length);
+    }
     for (KeywordList list : List.of(keywords, all, none)) {
       if (words.size() > 0 && list.spellingCount() > 0) {
         words.u8(Terms.FIELD_GAP);
@@ -192,7 +249,14 @@ final class FilterFields {
     }
     var facts =
         new SubscribeFacts(
-            spares, existing, cap, keywords.spellingCount(), all.sizes(), owner, where.toBytes());
+            spares,
+            existing && k > 0,
+            cap,
+            sought,
+            demands,
+            owner,
+            where.toBytes(),
+            data.length == 0 ? tags : tags.with(Tags.Tag.DATA, data));
     return Records.subscribe(latE7, lonE7, k, words.toBytes(), facts, body);
   }
 }

@@ -26,6 +26,9 @@ public final class Limits {
   /** An id, a key, an owner, a subscription's keyword, or an attribute's string. */
   public static final int NAME_BYTES = 128;
 
+  /** A subscription's {@code data}, which each of its alerts repeats. */
+  static final int SEARCH_DATA_BYTES = 1 << 10;
+
   /** A post's attributes. */
   static final int ATTRIBUTES = 32;
 

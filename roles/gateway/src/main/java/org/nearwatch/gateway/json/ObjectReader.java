@@ -266,12 +266,7 @@ final class ObjectReader {
     Set<String> seen = new HashSet<>();
     int present = 0;
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-      int length = ByteBufUtil.utf8Bytes(name);
-      if (length == 0 || length > Limits.ATTRIBUTE_NAME_BYTES) {
-        String rule = "1 to " + Limits.ATTRIBUTE_NAME_BYTES + " bytes long";
-        throw Problem.invalid(
-            "a name in " + outer, rule, length + " bytes: " + Problem.quote(name));
-      }
+      checkAttributeName("a name in " + outer, name);
       field = outer + "." + name;
       if (!seen.add(name)) {
         throw Problem.invalid(field + " must be given once, but is repeated");
@@ -305,6 +300,21 @@ final class ObjectReader {
       throw Problem.invalid(field, VALUE_RULE, "an array");
     }
     return null;
+  }
+
+  /** The value, which names an attribute. It is given escaped. */
+  String attributeName() throws IOException {
+    requireString();
+    checkAttributeName(field, parser.getText());
+    return JsonOut.escape(parser.getText());
+  }
+
+  private static void checkAttributeName(String what, String name) {
+    int length = ByteBufUtil.utf8Bytes(name);
+    if (length == 0 || length > Limits.ATTRIBUTE_NAME_BYTES) {
+      String rule = "1 to " + Limits.ATTRIBUTE_NAME_BYTES + " bytes long";
+      throw Problem.invalid(what, rule, length + " bytes: " + Problem.quote(name));
+    }
   }
 
   Value attributeValue() throws IOException {

@@ -20,7 +20,10 @@ public enum Op {
       "all",
       "none",
       "existing",
-      "owner"),
+      "owner",
+      "alert",
+      "paused",
+      "data"),
   UNSUBSCRIBE("id");
 
   static final String NAMES = "post, put, withdraw, check, subscribe or unsubscribe";

@@ -39,6 +39,10 @@ final class PostFields {
     expiresAtMillis = PostFacts.NEVER;
   }
 
+  boolean hasAttributes() {
+    return !attributes.isEmpty();
+  }
+
   boolean expires() {
     return !expiresAt.isEmpty();
   }
@@ -116,15 +120,19 @@ final class PostFields {
 
   /** Appends the fields, each after a comma. */
   static void show(PostFacts facts, JsonOut out) {
-    String before = ",\"attributes\":{\"";
-    for (Attribute attribute : facts.attributes()) {
-      out.raw(before).json(attribute.name()).raw("\":").json(attribute.value().json());
-      before = ",\"";
-    }
-    out.raw(facts.attributes().isEmpty() ? "" : "}");
+    showAttributes(facts.attributes(), out);
     if (!facts.expiresAt().isEmpty()) {
       out.raw(",\"expires_at\":\"").raw(facts.expiresAt()).raw('"');
     }
+  }
+
+  static void showAttributes(List<Attribute> attributes, JsonOut out) {
+    String before = ",\"attributes\":{\"";
+    for (Attribute attribute : attributes) {
+      out.raw(before).json(attribute.name()).raw("\":").json(attribute.value().json());
+      before = ",\"";
+    }
+    out.raw(attributes.isEmpty() ? "" : "}");
   }
 
   /** The same for an expiry that came from the cluster's setting, unless that is 0. */

@@ -6,7 +6,9 @@ import java.util.Locale;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
+import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.core.record.Tags;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.gateway.Seal;
@@ -135,8 +137,16 @@ public final class RecordJson {
   /** What a subscription asks for, each field after a comma. */
   static void subscription(JsonOut out, byte[] record, int at, RecordBody body) {
     place(out, record, at);
-    body.keywords.appendTo(out.raw(",\"keywords\":["));
-    out.raw("],\"k\":").number(Records.k(record, at));
+    if (!body.keywords.isEmpty()) {
+      body.keywords.appendTo(out.raw(",\"keywords\":[")).raw(']');
+    }
+    if (Records.k(record, at) > 0) {
+      out.raw(",\"k\":").number(Records.k(record, at));
+    }
+    byte[] data = SubscribeFacts.of(record, at).tags().get(Tags.Tag.DATA);
+    if (data != null) {
+      out.raw(",\"data\":").raw(data);
+    }
     if (!body.data.isEmpty()) {
       body.data.appendTo(out.raw(','));
     }

@@ -87,7 +87,10 @@ public final class Resplitter implements Speller {
       }
     }
     List<byte[]> runs = new ArrayList<>();
-    runs.add(spell(lists.getOrDefault("keywords", List.of())));
+    // With no keywords, the first of all stands in their place.
+    if (!body.keywords.isEmpty() || lists.getOrDefault("all", List.of()).isEmpty()) {
+      runs.add(spell(lists.getOrDefault("keywords", List.of())));
+    }
     lists.getOrDefault("all", List.of()).forEach(each -> runs.add(spell(List.of(each))));
     runs.add(spell(lists.getOrDefault("none", List.of())));
     return runs;

@@ -58,6 +58,7 @@ public final class WriteParser {
   private double lon;
   private int k;
   private int keywordCount;
+  private boolean hasKeywords;
 
   /** For a cluster with no store. */
   public WriteParser(RandomGenerator random, Supplier<Seal> seal) {
@@ -197,6 +198,7 @@ public final class WriteParser {
     lon = Double.NaN;
     k = 0;
     keywordCount = 0;
+    hasKeywords = false;
   }
 
   private void field(String field, ObjectReader value) throws IOException {
@@ -252,6 +254,7 @@ public final class WriteParser {
 
   private void keywords(ObjectReader value) throws IOException {
     value.requireArray();
+    hasKeywords = true;
     for (; value.nextString(); keywordCount++) {
       keywords.raw(keywordCount == 0 ? "\"" : ",\"");
       take(value.parser, keywords, keywordWords);
@@ -270,8 +273,8 @@ public final class WriteParser {
 
   private Line.Good post(Op kind) {
     checkPlace();
-    if (text.size() == 0 && keywordCount == 0) {
-      throw Problem.invalid("a post must have text or keywords, got neither");
+    if (text.size() == 0 && keywordCount == 0 && !postFields.hasAttributes()) {
+      throw Problem.invalid("a post must have text, keywords or attributes, got none");
     }
     boolean makesId = id.isEmpty();
     if (makesId) {
@@ -320,23 +323,51 @@ public final class WriteParser {
 
   private Line.Good subscribe() {
     checkPlace();
-    sought.check(1);
-    if (k == 0) {
-      throw missing("k", "a whole number from 1 to " + Records.MAX_K);
-    }
+    checkSearch();
     Keeping cluster = keeping.get();
+    checkFit(cluster);
+    byte[] ownData = data.toBytes();
+    byte[] folded = finishWords();
+    byte[] name = storedName(key);
+    filters.show(data.clear());
+    byte[] encoded = encodeBody(folded);
+    int spares = cluster.hasStore() ? SubscribeFacts.sparesFor(k) : 0;
+    byte[] record = filters.record(e7(lat), e7(lon), k, spares, sought, ownData, encoded);
+    byte[] plain = Records.subscribe(e7(lat), e7(lon), k, folded, encoded);
+    // The body lacks the search's data, but a retry must repeat that too.
+    if (ownData.length > 0) {
+      data.raw(",\"data\":").raw(ownData);
+    }
+    var write = new Write(record, key.isEmpty() ? null : name, sentFields(PostFacts.NONE), plain);
+    return new Line.Good(Op.SUBSCRIBE, "", key, write);
+  }
+
+  private void checkSearch() {
+    if (hasKeywords) {
+      sought.check(1);
+    } else if (!filters.narrow()) {
+      throw missing(
+          "keywords",
+          "1 to " + Records.MAX_KEYWORDS + " strings, unless there is all, where or within_m");
+    }
+    if (k == 0 && !filters.alerts()) {
+      throw missing("k", "a whole number from 1 to " + Records.MAX_K + ", unless there is alert");
+    } else if (data.size() > Limits.SEARCH_DATA_BYTES) {
+      throw Problem.invalid(
+          "data", "at most " + Limits.SEARCH_DATA_BYTES + " bytes", data.size() + " bytes");
+    }
+  }
+
+  private void checkFit(Keeping cluster) {
     if (filters.wantsExisting()) {
       cluster.requireStore("existing");
     }
-    byte[] folded = finishWords();
-    byte[] name = storedName(key);
-    filters.show(data);
-    byte[] encoded = encodeBody(folded);
-    int spares = cluster.hasStore() ? SubscribeFacts.sparesFor(k) : 0;
-    byte[] record = filters.record(e7(lat), e7(lon), k, spares, sought, encoded);
-    byte[] plain = Records.subscribe(e7(lat), e7(lon), k, folded, encoded);
-    var write = new Write(record, key.isEmpty() ? null : name, sentFields(PostFacts.NONE), plain);
-    return new Line.Good(Op.SUBSCRIBE, "", key, write);
+    if (filters.alerts() || filters.isPaused()) {
+      cluster.requireSearches(filters.alerts() ? "alert" : "paused");
+    } else if (data.size() > 0 || !hasKeywords) {
+      cluster.requireSearches(
+          hasKeywords ? "a subscription's data" : "a subscription with no keywords");
+    }
   }
 
   private byte[] finishWords() {

@@ -57,6 +57,10 @@ class OpenApiTest {
           true  | SUBSCRIBE | "keywords":["a"],"k":1,"where":{"a":{}}
           false | SUBSCRIBE | "keywords":["a"],"k":1,"where":{"a":{"under":2}}
           false | SUBSCRIBE | "keywords":["a"],"k":1,"text":"a"
+          true  | SUBSCRIBE | "within_m":5,"alert":{"drop":"price"},"paused":true,"data":[1]
+          false | SUBSCRIBE | "within_m":5,"alert":{"rise":"price"}
+          false | SUBSCRIBE | "within_m":5,"k":1,"keywords":[]
+          true  | POST      | "attributes":{"a":1}
           false | WITHDRAW  | "id":"a"
           """)
   void itAllowsJustTheWritesThatTheGatewayTakes(boolean taken, Op op, String fields) {

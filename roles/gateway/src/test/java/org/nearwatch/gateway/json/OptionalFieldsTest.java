@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
@@ -13,9 +15,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.PostFacts;
+import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SpelledWords;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.Where;
 import org.nearwatch.feed.Write;
@@ -58,6 +63,10 @@ class OptionalFieldsTest {
           subscribe | "all":["a","b","c","d","e","f"]     | all must be at most 5 strings, got 6
           subscribe | "none":["a","?"]                    | none[1] must be at least one word
           subscribe | "existing":"yes"                    | existing must be true or false
+          subscribe | "alert":true                        | alert must be an object, got true
+          subscribe | "alert":{"rise":"a"}                | alert must be an object with drop, or with nothing, got one with "rise"
+          subscribe | "alert":{"drop":""}                 | alert.drop must be 1 to 64 bytes long
+          subscribe | "paused":1                          | paused must be true or false
           subscribe | "owner":""                          | owner must be 1 to 128 bytes long
           """)
   void anErrorNamesFieldValueAndRuleAndLeavesNothingBehind(String op, String field, String detail) {
@@ -208,6 +217,77 @@ class OptionalFieldsTest {
         .hasMessageContaining("needs a store");
     assertThatThrownBy(() -> parser.withdrawal("a", null))
         .isInstanceOfSatisfying(Problem.class, each -> assertThat(each.status()).isEqualTo(409));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          "keywords":["a"],"alert":{}
+          "keywords":["a"],"k":1,"paused":true
+          "keywords":["a"],"k":1,"data":null
+          "k":1,"within_m":5
+          """)
+  void whatIsNewToSearchesWaitsForTheThirdLevelAndNeedsAStore(String fields) {
+    byte[] record = search(fields).record();
+    Records.check(record, 0, record.length);
+
+    keeping = new Keeping(Keeping.Store.PRESENT, Records.SEARCH_LEVEL - 1);
+    assertThatThrownBy(() -> search(fields))
+        .isInstanceOfSatisfying(
+            Problem.class,
+            each -> assertThat(each.status() + each.mark()).isEqualTo("409unfinalized"));
+    keeping = Keeping.NO_STORE;
+    assertThatThrownBy(() -> search(fields)).hasMessageContaining("needs a store");
+  }
+
+  @Test
+  void aSearchWithNoKeywordMeetsOnlyThePostsOfItsMostTellingCondition() {
+    byte[] search =
+        search("\"k\":1,\"where\":{\"new\":true,\"rooms\":3,\"kind\":[\"house\",\"flat\"]}")
+            .record();
+    var batch = new RecordBatch();
+    batch.add(1, search);
+    for (String kind : List.of("house", "boat", "flat")) {
+      int post =
+          batch.add(
+              1 + batch.size(),
+              post(",\"attributes\":{\"new\":true,\"rooms\":3,\"kind\":\"" + kind + "\"}")
+                  .record());
+      assertThat(
+              IntStream.range(batch.firstTerm(post), batch.firstTerm(post + 1))
+                  .filter(batch::isLoose))
+          .hasSize(kind.equals("boat") ? 0 : 1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"\"all\":[\"red\",\"bike\"]", "\"all\":[],\"within_m\":5", "\"where\":{\"a\":1}"})
+  void aRestoreAddsNothingToASearchWithNoKeyword(String fields) throws IOException {
+    byte[] search = search("\"k\":1,\"none\":[\"toy\"]," + fields).record();
+    SubscribeFacts facts = SubscribeFacts.of(search, 0);
+    byte[] own =
+        Arrays.copyOfRange(search, Records.wordsFrom(search, 0), Records.wordsTo(search, 0));
+    var words = new SpelledWords(own, facts.keywords(), facts.all());
+    List<byte[]> runs = new Resplitter().runsOf(search);
+
+    assertThat(runs).hasSize(2 + facts.all().length);
+    assertThat(IntStream.range(0, runs.size())).noneMatch(run -> words.add(run, runs.get(run)));
+  }
+
+  @Test
+  void aRetryMustRepeatASearchsData() {
+    assertThat(subscribe(",\"within_m\":1,\"data\":23").digest())
+        .isEqualTo(subscribe(",\"data\":23,\"within_m\":1").digest())
+        .isNotEqualTo(subscribe(",\"within_m\":12,\"data\":3").digest())
+        .isNotEqualTo(subscribe(",\"within_m\":1,\"data\":24").digest());
+  }
+
+  private Write search(String fields) {
+    return parse(Op.SUBSCRIBE, "{\"lat\":1,\"lon\":2," + fields + "}");
   }
 
   private static String names(int count) {

@@ -48,7 +48,7 @@ class WriteParserTest {
           {"op":"post","lat":"52.5","lon":0,"text":"x"}            | lat must be a finite number of degrees, got "52.5"
           {"op":"post","lat":1e999,"lon":0,"text":"x"}             | lat must be a finite number of degrees, got 1e999
           {"op":"post","lat":0,"text":"x"}                         | lon must be from -180 to 180, got none
-          {"op":"post","lat":0,"lon":0,"keywords":[]}              | a post must have text or keywords
+          {"op":"post","lat":0,"lon":0,"keywords":[]}              | a post must have text, keywords or attributes
           {"op":"post","lat":0,"lon":0,"text":5}                   | text must be a string, got 5
           {"op":"post","lat":0,"lon":0,"keywords":"bike"}          | keywords must be an array of strings, got "bike"
           {"op":"post","lat":0,"lon":0,"keywords":["a",1]}         | keywords must hold only strings, got 1
@@ -59,9 +59,10 @@ class WriteParserTest {
           {"op":"post","lat":0,"lon":0,"text":"x"} {}              | must be one JSON object, but goes on
           {"op":"post","lat":NaN}                                  | must be valid JSON, but fails at byte
           {"op":"post","text":"open                                | in or after text: it ends too soon
-          {"op":"subscribe","lat":0,"lon":0,"keywords":["a"]}      | k must be a whole number from 1 to 20, got none
+          {"op":"subscribe","lat":0,"lon":0,"keywords":["a"]}      | k must be a whole number from 1 to 20, unless there is alert, got none
           {"op":"subscribe","lat":0,"lon":0,"k":1.5}               | k must be a whole number from 1 to 20, got 1.5
-          {"op":"subscribe","lat":0,"lon":0,"k":1}                 | keywords must be 1 to 5 strings, got 0
+          {"op":"subscribe","lat":0,"lon":0,"k":1}                 | keywords must be 1 to 5 strings, unless there is all, where or within_m
+          {"op":"subscribe","lat":0,"lon":0,"k":1,"keywords":[]}   | keywords must be 1 to 5 strings, got 0
           {"keywords":["a","?"],"op":"subscribe","lat":0,"lon":0}  | keywords[1] must be at least one word, got "?"
           {"op":"unsubscribe","id":"nope"}                         | id "nope" was never issued
           {"op":"shout"}                                           | op must be post, put, withdraw, check, subscribe or unsubscribe, got "shout"

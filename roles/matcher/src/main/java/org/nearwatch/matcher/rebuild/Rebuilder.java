@@ -326,7 +326,8 @@ public final class Rebuilder {
     }
 
     private boolean hasOwner(int record) {
-      return Records.bringsKeywords(batch.array(record), batch.offset(record))
+      return batch.kind(record) == Records.SUBSCRIBE
+          || batch.kind(record) == Records.RESPELL
           || batch.kind(record) == Records.UNSUBSCRIBE;
     }
 

@@ -44,6 +44,13 @@ public final class Contents {
   /** A segment is rewritten alone once no more than this share of its docs is left. */
   private static final double WORTH_KEEPING = 0.75;
 
+  /** Hears of each subscribe that comes or goes. */
+  public interface SubscribeWatcher {
+    default void added(long position, byte[] subscribe) {}
+
+    default void removed(long position) {}
+  }
+
   private final int shard;
 
   /** Oldest first: segments, then tails that are being written, and last the tail that grows. */
@@ -61,6 +68,7 @@ public final class Contents {
   private Consumer<IOException> onDamage = _ -> {};
   private LongPredicate isScarred = _ -> false;
   private IntSupplier formatLevel = FormatLevel.ofThisRelease()::newest;
+  private SubscribeWatcher watcher = new SubscribeWatcher() {};
 
   private Contents(int shard, Image image) {
     this.shard = shard;
@@ -236,10 +244,17 @@ public final class Contents {
     isScarred = positions;
   }
 
+  public void tellOfSubscribes(SubscribeWatcher listener) {
+    watcher = listener;
+  }
+
   /** Like {@link #add}, but older posts with its id stay live. */
   public void addBeside(long position, byte[] record) {
     tail.add(position, record);
     count(Records.kind(record, 0), position, 1);
+    if (Records.kind(record, 0) == Records.SUBSCRIBE) {
+      watcher.added(position, record);
+    }
   }
 
   /** Adds a {@link Renewal} in the place of any that its post has, if that is live. */
@@ -285,6 +300,9 @@ public final class Contents {
         run.states.remove(doc);
         superseded.remove(position);
         count(kind, position, -1);
+        if (kind == Records.SUBSCRIBE) {
+          watcher.removed(position);
+        }
       }
     }
   }
@@ -450,6 +468,12 @@ public final class Contents {
                 || !Arrays.equals(SubscribeFacts.of(each.record(), 0).owner(), owner);
     return visit(
         Key.OWNER, Key.hash(owner), after, Key.hash(owner), isLost.or(isOther).or(visitor));
+  }
+
+  /** The same for those after a position that alert. */
+  public boolean visitAlerting(long after, Predicate<Stored> visitor) throws IOException {
+    Predicate<Stored> isLost = each -> losses.isLost(each.position());
+    return visit(Key.ID, Key.ALERTING, after, Key.ALERTING, isLost.or(visitor));
   }
 
   private boolean visit(Key key, long least, long after, long most, Predicate<Stored> visitor)

@@ -10,7 +10,7 @@ import org.nearwatch.core.record.Terms;
 /** What records can be found by, other than their words. The order is part of the format. */
 enum Key {
   POSITION,
-  /** The hash of a post's id, or of the position that a renewal names. */
+  /** The hash of a post's id, or of the position that a renewal names; or {@link #ALERTING}. */
   ID,
   /** The time of day at which a post or a renewal expires. */
   EXPIRY,
@@ -26,6 +26,9 @@ enum Key {
   /** Stands for the key of a record that has none. */
   static final long NONE = PostFacts.NEVER;
 
+  /** The {@link #ID} of every subscribe that alerts. It is odd, so it is no hash. */
+  static final long ALERTING = NONE - 2;
+
   long of(long position, byte[] record) {
     if (Records.kind(record, 0) == Records.NOTE) {
       return ofRenewal(position, record);
@@ -33,7 +36,10 @@ enum Key {
     boolean isPost = Records.kind(record, 0) == Records.POST;
     return switch (this) {
       case POSITION -> position;
-      case ID -> isPost ? hash(Records.id(record, 0, record.length)) : NONE;
+      case ID ->
+          isPost
+              ? hash(Records.id(record, 0, record.length))
+              : SubscribeFacts.alerts(record, 0) ? ALERTING : NONE;
       case EXPIRY -> isPost ? PostFacts.expiresAtMillis(record, 0) : NONE;
       case OWNER -> isPost ? NONE : hash(SubscribeFacts.of(record, 0).owner());
       case SUBSCRIBE -> isPost ? NONE : position;

@@ -7,8 +7,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.nearwatch.core.record.ImpliedKeywords;
 import org.nearwatch.core.record.IndexTerms;
 import org.nearwatch.core.record.PostWords;
+import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SameLetters;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.Terms;
@@ -22,8 +24,8 @@ final class SoughtWords {
   final List<int[]> terms = new ArrayList<>();
 
   /**
-   * A match has a spelling of each <em>demand</em>: the keywords, and then each keyword of {@code
-   * all}. A spelling is given by its words' places in {@link #terms}.
+   * A match has a spelling of each <em>demand</em>: the keywords unless they are implied, and then
+   * each keyword of {@code all}. A spelling is given by its words' places in {@link #terms}.
    */
   final List<List<int[]>> demands = new ArrayList<>();
 
@@ -34,7 +36,10 @@ final class SoughtWords {
   SoughtWords(byte[] subscribe, SubscribeFacts facts) {
     List<String> spellings = SameLetters.spellingsIn(subscribe);
     int next = facts.keywords();
-    demand(spellings.subList(0, next));
+    if (!ImpliedKeywords.is(
+        subscribe, Records.wordsFrom(subscribe, 0), Records.wordsTo(subscribe, 0))) {
+      demand(spellings.subList(0, next));
+    }
     for (int size : facts.all()) {
       demand(spellings.subList(next, next + size));
       next += size;

@@ -31,6 +31,10 @@ final class Tail extends Run {
         Key.ALL.stream().map(_ -> new LongArrayList()).toList();
     private final Chains postings = new Chains();
     private final Chains ids = new Chains();
+
+    /** One list, of all the posts. */
+    private final Chains posts = new Chains();
+
     private double[] vectors = {};
     private long mostBytes;
   }
@@ -60,6 +64,7 @@ final class Tail extends Run {
     if (Records.kind(record, 0) == Records.POST) {
       Sphere.unitVector(Records.latE7(record, 0), Records.lonE7(record, 0), own.vectors, 3 * doc);
       IndexTerms.ofPost(record, term -> own.postings.add(term, doc));
+      own.posts.add(0, doc);
     }
     if (Records.kind(record, 0) != Records.SUBSCRIBE) {
       own.ids.add(Long.hashCode(keys(Key.ID).getLong(doc)), doc);
@@ -71,7 +76,7 @@ final class Tail extends Run {
   /** The heap that it takes. */
   long bytes() {
     long docs = (long) DOC_BYTES * size + own.records.size() * 3L / 2;
-    return docs + own.postings.bytes() + own.ids.bytes();
+    return docs + own.postings.bytes() + own.ids.bytes() + own.posts.bytes();
   }
 
   /** Buffers that have been far fuller are left to the collector. */
@@ -84,6 +89,7 @@ final class Tail extends Run {
       own.keys.forEach(LongArrayList::clear);
       own.postings.clear();
       own.ids.clear();
+      own.posts.clear();
       reuse.accept(own);
     }
   }
@@ -132,7 +138,7 @@ final class Tail extends Run {
       return;
     }
     long[] values = keys(key).elements();
-    if (key == Key.ID) {
+    if (key == Key.ID && least != Key.ALERTING) {
       for (Chains.Cursor docs = own.ids.of(Long.hashCode(least)); docs.hasNext(); ) {
         int doc = docs.next();
         if (values[doc] == least && !visitor.visit(least, doc)) {
@@ -167,9 +173,13 @@ final class Tail extends Run {
 
   /** For any thread. */
   synchronized Probe search(NearestSearch search) throws IOException {
-    int[] terms = search.sieve(own.postings::size).rarestTerms();
-    Chains.Cursor[] cursors = new Chains.Cursor[terms.length];
-    Arrays.setAll(cursors, term -> own.postings.of(terms[term]));
+    WordSieve words = search.sieve(own.postings::size);
+    Chains.Cursor[] cursors =
+        words.takesAnyDoc()
+            ? new Chains.Cursor[] {own.posts.of(0)}
+            : Arrays.stream(words.rarestTerms())
+                .mapToObj(own.postings::of)
+                .toArray(Chains.Cursor[]::new);
     return new Scan(
         search,
         cursors,

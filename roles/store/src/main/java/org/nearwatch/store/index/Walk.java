@@ -118,8 +118,8 @@ final class Walk implements Run.Probe {
       if (sieve == null) {
         return;
       }
-      long count = 0;
       words = search.sieve(each -> postings(each).size());
+      long count = words.takesAnyDoc() ? segment.size() : 0;
       for (int term : words.rarestTerms()) {
         Postings postings = postings(term);
         if (postings.size() > 0) {
@@ -173,6 +173,9 @@ final class Walk implements Run.Probe {
       guesses++;
       int firstDoc = segment.boxes.firstDoc(node);
       int span = segment.boxes.span(node);
+      if (Objects.requireNonNull(words).takesAnyDoc()) {
+        return scanAll(firstDoc, span);
+      }
       int[] ends = new int[2 * tracks.size()];
       for (int i = 0, count = 0; i < tracks.size(); i++) {
         var _ = search.mayLookAtAnother();
@@ -192,6 +195,19 @@ final class Walk implements Run.Probe {
       }
       for (int doc : docs.toIntArray()) {
         consider(doc);
+      }
+      return true;
+    }
+
+    /** For a search with no words, which goes by the columns alone. */
+    private boolean scanAll(int firstDoc, int span) throws IOException {
+      if (span > Math.clamp(guesses, BoxTree.LEAF_DOCS, LONGEST_SCAN)) {
+        return false;
+      }
+      for (int doc = firstDoc; doc < Math.min(firstDoc + span, segment.size()); doc++) {
+        if (segment.kind(doc) == Records.POST) {
+          consider(doc);
+        }
       }
       return true;
     }

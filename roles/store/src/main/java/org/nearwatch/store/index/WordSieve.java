@@ -69,6 +69,11 @@ final class WordSieve {
     return Arrays.copyOf(possible, count);
   }
 
+  /** Whether a match needs no word, and so has no {@link #rarestTerms}. */
+  boolean takesAnyDoc() {
+    return demands.length == 0;
+  }
+
   /** Terms of which every match has one, and as few other docs as may be. */
   int[] rarestTerms() {
     IntArraySet best = new IntArraySet();

@@ -1,0 +1,5 @@
+/** Times the finding and the rendering of alerts. Begin with {@link AlertBench}. */
+@NullMarked
+package org.nearwatch.lab.alerts;
+
+import org.jspecify.annotations.NullMarked;

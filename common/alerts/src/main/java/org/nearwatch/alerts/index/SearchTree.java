@@ -1,0 +1,198 @@
+package org.nearwatch.alerts.index;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.geo.Box;
+
+/**
+ * The searches of one term, by their boxes: a loose quadtree over the grid of {@link Box}. Most
+ * terms have so few that it is one flat list.
+ *
+ * <p>A box goes down by its south-west corner for as long as it is smaller than the squares. So a
+ * post looks into at most four squares of each size, and one wide search costs no more than itself.
+ */
+final class SearchTree {
+  /** A node, the heads of its arrays, and a place in the map of terms. */
+  static final int BYTES = 32 + 2 * 16 + 24;
+
+  /** A box and a reference, with the arrays' slack. */
+  static final int ENTRY_BYTES = 20;
+
+  private static final int GRID_BITS = 16;
+  private static final int GRID_MASK = (1 << GRID_BITS) - 1;
+
+  /** So many boxes take about as long to scan as one more node takes to reach. */
+  private static final int MOST_IN_LEAF = 96;
+
+  private static final int BOXES_A_LINE = 8;
+
+  // By the searches' positions. One that has left keeps its entry for a while, with an empty box.
+  private long[] boxes = new long[1];
+  private AlertSearch[] searches = new AlertSearch[1];
+  private int size;
+  private int gone;
+
+  private @Nullable SearchTree @Nullable [] quarters;
+
+  boolean isEmpty() {
+    return size == 0 && (quarters == null || Arrays.stream(quarters).allMatch(Objects::isNull));
+  }
+
+  void add(AlertSearch search) {
+    add(search, GRID_BITS);
+  }
+
+  /** This node's square has a side of so many bits. */
+  private void add(AlertSearch search, int bits) {
+    int quarter = quarterOf(search.box, bits);
+    if (quarters != null && quarter >= 0) {
+      SearchTree child = Objects.requireNonNullElseGet(quarters[quarter], SearchTree::new);
+      quarters[quarter] = child;
+      child.add(search, bits - 1);
+      return;
+    }
+    if (size == boxes.length) {
+      resize(size + 1 + size / 2);
+    }
+    boxes[size] = search.box;
+    searches[size++] = search;
+    if (quarters == null && quarter >= 0 && size - gone > MOST_IN_LEAF) {
+      compact();
+      AlertSearch[] all = Arrays.copyOf(searches, size);
+      size = 0;
+      resize(0);
+      quarters = new SearchTree[4];
+      Arrays.stream(all).forEach(each -> add(each, bits));
+    }
+  }
+
+  /** Or -1 if the box is too large for a quarter. */
+  private static int quarterOf(long box, int bits) {
+    int half = bits - 1;
+    return half < 0 || (Box.height(box) | Box.width(box)) >> half > 0
+        ? -1
+        : (Box.south(box) >> half & 1) << 1 | (Box.west(box) >> half & 1);
+  }
+
+  /** It must be here. */
+  void remove(AlertSearch search) {
+    remove(search, GRID_BITS);
+  }
+
+  private void remove(AlertSearch search, int bits) {
+    int quarter = quarterOf(search.box, bits);
+    if (quarters == null || quarter < 0) {
+      boxes[Arrays.binarySearch(searches, 0, size, search, AlertSearch.BY_POSITION)] = Box.EMPTY;
+      if (2 * ++gone >= size) {
+        compact();
+      }
+      return;
+    }
+    SearchTree child = Objects.requireNonNull(quarters[quarter]);
+    child.remove(search, bits - 1);
+    if (child.isEmpty()) {
+      quarters[quarter] = null;
+    }
+  }
+
+  private void compact() {
+    int kept = 0;
+    for (int i = 0; i < size; i++) {
+      boxes[kept] = boxes[i];
+      searches[kept] = searches[i];
+      kept += boxes[i] == Box.EMPTY ? 0 : 1;
+    }
+    size = kept;
+    gone = 0;
+    resize(kept);
+  }
+
+  private void resize(int capacity) {
+    boxes = Arrays.copyOf(boxes, capacity);
+    searches = Arrays.copyOf(searches, capacity);
+  }
+
+  /**
+   * One post's way down some trees. The time goes into missing the processor's cache, so it takes
+   * all of them a level at a time, and first touches each node of a level so that the misses
+   * overlap.
+   */
+  static final class TreeWalk {
+    private SearchTree[] nodes = new SearchTree[64];
+
+    /** The south-west corner of each node's square, with the row in the high half. */
+    private int[] corners = new int[nodes.length];
+
+    private int count;
+
+    /** It keeps the compiler from leaving out the touches. */
+    long touched;
+
+    void begin(SearchTree root) {
+      push(root, 0);
+    }
+
+    private void push(SearchTree node, int corner) {
+      if (count == nodes.length) {
+        nodes = Arrays.copyOf(nodes, 2 * count);
+        corners = Arrays.copyOf(corners, 2 * count);
+      }
+      nodes[count] = node;
+      corners[count++] = corner;
+    }
+
+    /** Adds those in the trees that were begun whose boxes have a cell. */
+    void collect(int row, int column, List<AlertSearch> into) {
+      for (int from = 0, to = count, bits = GRID_BITS; from < to; from = to, to = count, bits--) {
+        touch(from, to);
+        for (int i = from; i < to; i++) {
+          nodes[i].scan(row, column, into);
+          pushQuarters(nodes[i].quarters, corners[i], bits, row, column);
+        }
+      }
+      Arrays.fill(nodes, 0, count, null);
+      count = 0;
+    }
+
+    private void touch(int from, int to) {
+      long sum = 0;
+      for (int i = from; i < to; i++) {
+        sum += nodes[i].size;
+      }
+      for (int i = from; i < to; i++) {
+        SearchTree node = nodes[i];
+        sum += node.quarters == null ? 0 : node.quarters.length;
+        for (int box = 0; box < Math.min(node.size, MOST_IN_LEAF); box += BOXES_A_LINE) {
+          sum += node.boxes[box];
+        }
+      }
+      touched += sum;
+    }
+
+    private void pushQuarters(
+        @Nullable SearchTree @Nullable [] quarters, int corner, int bits, int row, int column) {
+      for (int quarter = 0; quarters != null && quarter < 4; quarter++) {
+        int south = (corner >>> GRID_BITS) + ((quarter >> 1) << (bits - 1));
+        int west = (corner & GRID_MASK) + ((quarter & 1) << (bits - 1));
+        SearchTree child = quarters[quarter];
+        if ((((row - south) | (column - west)) & GRID_MASK) >> bits == 0 && child != null) {
+          push(child, south << GRID_BITS | west);
+        }
+      }
+    }
+  }
+
+  private void scan(int row, int column, List<AlertSearch> into) {
+    for (int i = 0; i < size; i++) {
+      long box = boxes[i];
+      // One test, which is nearly always false, so that the processor seldom guesses wrong.
+      int above = Box.height(box) - ((row - Box.south(box)) & GRID_MASK);
+      int beside = Box.width(box) - ((column - Box.west(box)) & GRID_MASK);
+      if ((above | beside) >= 0) {
+        into.add(searches[i]);
+      }
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package org.nearwatch.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nearwatch.faults.Programs.await;
+import static org.nearwatch.faults.Programs.run;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.nearwatch.faults.record.ApiJson;
+
+/** Alerts over HTTP, from real store nodes that die and are restored. */
+class AlertsIT {
+  private static final String HOUSES =
+      """
+      {"key": "houses", "lat": 47.6, "lon": -122.3, "within_m": 10000, "where": {"category": "house"},
+       "alert": {"drop": "price"}, "owner": "u17", "data": {"row": 5521}}\
+      """;
+
+  private int keys;
+
+  @Test
+  void aReaderThatWasAwayGetsEveryAlertOrIsToldOfTheGap() throws Exception {
+    Path backup = Programs.freshFolder("alerts-backup");
+    String layout = Cluster.SMALLEST + " --set checkpoint_millis=500 --set retention_bytes=0";
+    long since;
+    String id;
+    try (var cluster = Cluster.start("alerts", layout)) {
+      JsonNode receipt = cluster.insist("POST", "/v1/subscriptions", HOUSES);
+      since = receipt.path("position").asLong();
+      id = receipt.path("id").asText();
+      put(cluster, "a", "house", 90);
+      put(cluster, "b", "boat", 90);
+      put(cluster, "a", "house", 95);
+      put(cluster, "b", "house", 90);
+      long end = put(cluster, "a", "house", 80);
+      List<String> owed = List.of("a new", "b entered from 90", "a drop from 95");
+      assertThat(alerts(cluster, id, since, end)).isEqualTo(owed);
+      JsonNode read = cluster.insist("GET", "/v1/subscriptions/" + id, "");
+      assertThat(read.path("matches")).isEmpty();
+      assertThat(read.path("data").path("row").asInt()).isEqualTo(5521);
+
+      run(BackupWithStoreIT.backUp(cluster, backup));
+      for (NodeProcess store : cluster.withRole("store")) {
+        store.kill();
+        assertThat(alerts(cluster, id, since, end)).isEqualTo(owed);
+        store.start();
+        cluster.awaitHealthy();
+      }
+    }
+
+    try (var cluster =
+        BackupWithStoreIT.restore(backup, "alerts-restored", layout, "--matchers=1")) {
+      cluster.awaitHealthy();
+      HttpResponse<String> gone = cluster.answer("GET", "/v1/alerts?after=" + since, "");
+      assertThat(gone.statusCode()).isEqualTo(410);
+      long oldest = ApiJson.parse(gone.body()).path("oldest").asLong();
+      assertThat(alerts(cluster, id, oldest, put(cluster, "a", "house", 70)))
+          .containsExactly("a drop from 80");
+      assertThat(cluster.insist("GET", "/v1/subscriptions/" + id, "").path("matches")).isEmpty();
+    }
+  }
+
+  private long put(Cluster cluster, String id, String category, int price) throws Exception {
+    String body =
+        """
+        {"key": "%d", "lat": 47.61, "lon": -122.3, "attributes": {"category": "%s", "price": %d}}\
+        """
+            .formatted(keys++, category, price);
+    return cluster.insist("PUT", "/v1/posts/" + id, body).path("position").asLong();
+  }
+
+  /** All are one search's, and so come in the order of their posts. */
+  private static List<String> alerts(Cluster cluster, String search, long after, long through)
+      throws Exception {
+    HttpRequest request =
+        HttpRequest.newBuilder(cluster.urls.getFirst().resolve("/v1/alerts?after=" + after))
+            .build();
+    var answer = new AtomicReference<HttpResponse<Stream<String>>>();
+    HttpClient client = HttpClient.newHttpClient();
+    try {
+      await(
+          "a stream of alerts",
+          () -> {
+            answer.set(client.send(request, HttpResponse.BodyHandlers.ofLines()));
+            return answer.get().statusCode() != 503;
+          });
+      assertThat(answer.get().statusCode()).isEqualTo(200);
+      Iterator<String> lines =
+          answer.get().body().filter(line -> line.startsWith("data: ")).iterator();
+      List<String> alerts = new ArrayList<>();
+      for (long progress = 0; progress < through; ) {
+        JsonNode event = ApiJson.parse(lines.next().substring("data: ".length()));
+        progress = event.path("position").asLong();
+        event.path("alerts").forEach(alert -> alerts.add(describe(event, alert, search)));
+      }
+      return alerts;
+    } finally {
+      client.shutdownNow();
+    }
+  }
+
+  private static String describe(JsonNode event, JsonNode alert, String search) {
+    assertThat(alert.path("id").asText()).isEqualTo(search);
+    assertThat(alert.path("owner").asText() + alert.path("data")).isEqualTo("u17{\"row\":5521}");
+    assertThat(alert.path("distance_m").asDouble()).isEqualTo(1112.0);
+    String from = event.has("previous") ? " from " + event.at("/previous/attributes/price") : "";
+    return event.at("/post/id").asText() + " " + alert.path("cause").asText() + from;
+  }
+}

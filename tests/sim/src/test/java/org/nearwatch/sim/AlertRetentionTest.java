@@ -1,0 +1,89 @@
+package org.nearwatch.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nearwatch.sim.AlertRun.RETENTION_SECONDS;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.Setting;
+import org.nearwatch.testkit.SimDisk;
+
+/**
+ * How much feed the log keeps for alerts. The other seeds show that it keeps none if nothing
+ * alerts.
+ */
+class AlertRetentionTest {
+  @Test
+  void theFeedIsKeptForTheRetentionAndNoLonger() {
+    var run = new AlertRun(1);
+    Simulation simulation = run.simulation;
+    simulation.calm();
+    run.settle();
+    long then = simulation.feed.end();
+
+    simulation.world.runFor(1000 * RETENTION_SECONDS - 1000);
+    assertThat(oldestPositions(simulation)).allMatch(oldest -> oldest <= then);
+    simulation.world.runFor(1000 * RETENTION_SECONDS);
+    assertThat(oldestPositions(simulation)).allMatch(oldest -> oldest > then);
+
+    // Their passes still have those alerts.
+    for (NodeSpec store : simulation.cluster.all(Role.STORE)) {
+      simulation.cluster.machine(store).kill();
+      simulation.cluster.start(store);
+    }
+    simulation.calm();
+    long gone = simulation.trace.counts().getOrDefault("alerts: gone", 0L);
+    run.readers.getFirst().goBackTo(then);
+    run.settle();
+    run.requireFresh();
+    assertThat(simulation.trace.counts().get("alerts: gone")).isGreaterThan(gone);
+  }
+
+  @Test
+  void aDiskThatNearsItsReserveGivesUpOnlyItsOldestFeedAndWarns() {
+    long reserve = 1 << 20;
+    var run = new AlertRun(1, settings -> settings.with(Setting.DISK_RESERVE_BYTES, reserve));
+    Simulation simulation = run.simulation;
+    simulation.calm();
+    simulation.world.runFor(20_000);
+    assertThat(warnings(simulation))
+        .noneMatch(warning -> warning.contains("alert_retention_seconds"));
+    long then = simulation.feed.end();
+
+    for (NodeSpec log : simulation.cluster.all(Role.LOG)) {
+      SimDisk disk = simulation.cluster.machine(log).disk();
+      disk.setCapacityBytes(disk.usedBytes() + 3 * reserve);
+    }
+    simulation.world.runFor(8000);
+    assertThat(oldestPositions(simulation)).allMatch(oldest -> oldest > then / 8 && oldest < then);
+    assertThat(warnings(simulation))
+        .anyMatch(warning -> warning.contains("alert_retention_seconds"));
+    simulation.calm();
+  }
+
+  @Test
+  void operatorsAreWarnedIfErasureCutsTheRetentionShort() {
+    var run = new AlertRun(1, settings -> settings.with(Setting.ERASE_SECONDS, 86_400));
+    run.simulation.calm();
+    run.settle();
+    assertThat(warnings(run.simulation))
+        .anyMatch(warning -> warning.contains("alert_retention_seconds"));
+  }
+
+  private static List<Long> oldestPositions(Simulation simulation) {
+    Cluster cluster = simulation.cluster;
+    return cluster.all(Role.LOG).stream()
+        .map(log -> cluster.log.node(log).oldestPosition())
+        .toList();
+  }
+
+  private static List<String> warnings(Simulation simulation) {
+    return simulation
+        .cluster
+        .gateway(simulation.cluster.all(Role.GATEWAY).getFirst())
+        .view()
+        .warnings();
+  }
+}
