@@ -84,7 +84,8 @@ class SpellingsPropertiesTest {
       assertThat(Stored.keywords(typed).lines()).first().isEqualTo(plain);
     }
     String post = Stored.postAt(Respelling.HOLD_LEVEL - 1, typed);
-    assertThat(Stored.post(typed).replace("~", "")).isEqualTo(post);
+    String held = Stored.post(typed);
+    assertThat(held.replace("~", "")).isEqualTo(post);
     List<String> words = plain.isEmpty() ? List.of() : List.of(plain.split(" "));
     String asTyped = Words.of(typed);
     List<Integer> sides =
@@ -97,7 +98,11 @@ class SpellingsPropertiesTest {
         continue;
       }
       int to = Math.min(words.size(), from + 6);
-      assertThat(Stored.mentions(post, String.join(" ", words.subList(from, to)))).isTrue();
+      String run = String.join(" ", words.subList(from, to));
+      assertThat(Stored.mentions(post, run)).isTrue();
+      boolean cutsOffAModelsLetter =
+          to < words.size() && (run + " " + words.get(to)).matches(".*\\d [a-z&&[^ghklmvwx]]");
+      assertThat(Stored.mentions(held, run) || cutsOffAModelsLetter).as(run).isTrue();
     }
     List<String> readings = readings(asTyped);
     String slots = post.endsWith("/") ? post.lines().toList().getLast() : "";

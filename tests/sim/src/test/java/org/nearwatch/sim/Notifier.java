@@ -19,6 +19,7 @@ import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.delivery.SharedPost;
 import org.nearwatch.gateway.GatewayNode;
@@ -121,6 +122,17 @@ final class Notifier {
         && Arrays.stream(subscription.resultAt(position)).anyMatch(each -> each == post);
   }
 
+  /** A post without its expiry, and without what it says of earlier versions. */
+  private byte[] contentAt(long position) {
+    byte[] post = feed.record(position);
+    return Records.post(
+        Records.latE7(post, 0),
+        Records.lonE7(post, 0),
+        Arrays.copyOfRange(post, Records.wordsFrom(post, 0), Records.wordsTo(post, 0)),
+        new PostFacts(false, PostFacts.NEVER, "", PostFacts.of(post, 0).attributes()),
+        Arrays.copyOfRange(post, Records.bodyFrom(post, 0), post.length));
+  }
+
   private final class Connection implements ChangeSink {
     private final NodeSpec node = dice.any(cluster.all(Role.GATEWAY));
     private final GatewayNode gateway = cluster.gateway(node);
@@ -128,6 +140,7 @@ final class Notifier {
     private ChangeStream stream;
     private long after;
     private long position;
+    private long lastProgress;
     private boolean closed;
     private boolean stalled;
     private int unread;
@@ -205,13 +218,16 @@ final class Notifier {
       trace.count("changes: " + cause);
       PostFacts.Origin origin = PostFacts.origin(post.record());
       long newsAt = origin == null ? at : origin.position();
-      boolean replaced = origin == null ? PostFacts.replaces(post.record(), 0) : origin.replaced();
+      RESULTS_ARE_EXACT.require(
+          Arrays.equals(contentAt(newsAt), contentAt(at)),
+          () -> "%d passes for %d with another expiry".formatted(at, newsAt));
+      boolean replaced = PostFacts.replaces(feed.record(newsAt), 0);
       boolean isYounger = newsAt > subscription.key.position();
       RESULTS_ARE_EXACT.require(
           cause == Cause.MOVED_UP
               ? !(first
                   && isYounger
-                  && newsAt > (origin == null ? after : Math.max(after, stored))
+                  && newsAt > (origin == null ? after : Math.max(after, lastProgress))
                   && LongStream.rangeClosed(at, position).allMatch(p -> has(subscription, p, at)))
               : isYounger && (cause == Cause.EDITED) == replaced,
           () -> "%s got %d at %d as %s".formatted(subscription, at, position, cause));
@@ -221,6 +237,7 @@ final class Notifier {
     public void progress(long at) {
       advance(at);
       trace.count("changes: progress");
+      lastProgress = at;
       after = after == GatewayNode.NEWEST ? at : after;
       toldAfter = toldAfter == GatewayNode.NEWEST && !closed ? at : toldAfter;
       for (Subscription each : own) {
