@@ -22,5 +22,10 @@ The longest were `CrashIT` (412 s, and now split), `OrchestratorIT` (326), `BadD
 
 ## "No call fails"
 
-The product gives up on a write after 4 s, so a stalled disk failed `RollingRestartIT` and `FloodIT`. They now bear time-outs only, and `RestartInTurnTest` bears nothing, in simulated time.
-The price is that the simulation has no Ratis: a real handover that became slower than 4 s shows only with `-Dfaults.quiet=true`.
+The product gives up on a write after 4 s, so a stalled disk failed `RollingRestartIT` and `FloodIT`. `RestartInTurnTest` bears nothing, in simulated time, but it has no Ratis and no HTTP.
+
+| Option for the real tests | For and against |
+|---|---|
+| Bear every time-out, unless a property says that the machine is quiet | Tried first. Nothing set the property, so a handover or a gateway's stop that hung would have passed. These tests had found bugs by a single 503 |
+| Bear none | It fails whenever the machine stalls |
+| **Bear a time-out within 10 s of a stall that the test has seen for itself** | Chosen. A stall is 300 ms for 20 ms of work and one sync. A machine that never stalls runs the strict test, and one that always does runs the first option |

@@ -42,11 +42,12 @@ class FloodIT {
       try (var load = new Load(cluster)) {
         load.awaitService();
         cluster.awaitHealthy();
-        load.history.failedWrites.clear();
-        load.history.failedReads.clear();
-        floodBeside(load, flooder);
-        Load.assertAtWorstLate(load.history.failedWrites);
-        Load.assertAtWorstLate(load.history.failedReads);
+        try (var writes = new StallWitness(dir, load.history.failedWrites);
+            var reads = new StallWitness(dir, load.history.failedReads)) {
+          floodBeside(load, flooder);
+          writes.assertNoCallFailed();
+          reads.assertNoCallFailed();
+        }
         cluster.awaitNode(
             cluster.withRole("gateway").getFirst(),
             "to have held the flood up",

@@ -3,11 +3,8 @@ package org.nearwatch.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.nearwatch.faults.Programs.await;
 
-import java.util.Collection;
 import java.util.List;
-import java.util.Set;
 import java.util.function.LongSupplier;
-import java.util.regex.Pattern;
 import org.nearwatch.faults.check.Promises;
 import org.nearwatch.faults.check.Verdict;
 import org.nearwatch.faults.history.ClientWrite;
@@ -23,12 +20,6 @@ final class Load implements AutoCloseable {
   private static final int SURGE = 400;
   private static final int PARTS = 3;
   private static final long SEED = 1;
-  private static final boolean QUIET = Boolean.getBoolean("faults.quiet");
-
-  /** A time ran out. A refusal for any other cause is no such thing, nor is a broken connection. */
-  private static final Pattern LATE =
-      Pattern.compile(
-          "TimeoutException|did not answer in time|has no leader just now|woken from a pause");
 
   final Recorder recorder;
   final RandomGateways gateways;
@@ -82,15 +73,6 @@ final class Load implements AutoCloseable {
                     .filter(ack -> ack.sentNanos() > now && ack.write() instanceof ClientWrite.Put)
                     .count()
                 >= 4 * EDITS_PER_SECOND);
-  }
-
-  /**
-   * Holds failed calls to what a machine that is short of cores, or whose disk stalls, can cause.
-   * With {@code -Dfaults.quiet=true} there must be none at all.
-   */
-  static void assertAtWorstLate(Collection<String> failures) {
-    System.out.println(failures.size() + " calls failed: " + Set.copyOf(failures));
-    assertThat(failures).allMatch(failure -> !QUIET && LATE.matcher(failure).find());
   }
 
   void assertPromisesKept() throws Exception {

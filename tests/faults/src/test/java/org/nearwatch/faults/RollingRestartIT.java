@@ -9,19 +9,17 @@ import org.junit.jupiter.api.Test;
 import org.nearwatch.faults.history.RunHistory;
 import org.nearwatch.faults.record.RandomGateways;
 
-/**
- * An upgrade: every node is stopped with SIGTERM and started again, one at a time. That no write
- * even runs out of time is shown by {@code RestartInTurnTest}, in simulated time.
- */
+/** An upgrade: every node is stopped with SIGTERM and started again, one at a time. */
 class RollingRestartIT {
   @Test
-  void noWriteIsRefusedOrCutOffAndOnlyAGatewaysOwnStreamsBreak() throws Exception {
+  void noWriteFailsAndOnlyAGatewaysOwnStreamsBreak() throws Exception {
     restartInTurn("rolling", "");
   }
 
   static void restartInTurn(String name, String options) throws Exception {
     try (var cluster = Cluster.start(name, Cluster.RESTLESS + options);
-        var load = new Load(cluster)) {
+        var load = new Load(cluster);
+        var writes = new StallWitness(cluster.dir, load.history.failedWrites)) {
       load.awaitService();
       List<NodeProcess> gateways = cluster.withRole("gateway");
       for (NodeProcess node : cluster.nodes) {
@@ -45,7 +43,7 @@ class RollingRestartIT {
         load.awaitService();
       }
       load.assertPromisesKept();
-      Load.assertAtWorstLate(load.history.failedWrites);
+      writes.assertNoCallFailed();
     }
   }
 

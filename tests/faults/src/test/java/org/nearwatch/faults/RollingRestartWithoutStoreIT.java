@@ -5,7 +5,7 @@ import org.junit.jupiter.api.Test;
 /** The same as {@link RollingRestartIT}, where only matchers keep posts. */
 class RollingRestartWithoutStoreIT {
   @Test
-  void noWriteIsRefusedOrCutOffAndOnlyAGatewaysOwnStreamsBreak() throws Exception {
+  void noWriteFailsAndOnlyAGatewaysOwnStreamsBreak() throws Exception {
     RollingRestartIT.restartInTurn("rolling-without-store", Cluster.NO_STORE);
   }
 }

@@ -19,7 +19,6 @@ import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
-import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.delivery.SharedPost;
 import org.nearwatch.gateway.GatewayNode;
