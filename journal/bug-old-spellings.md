@@ -74,4 +74,6 @@ A conversion let subscriptions with the same words share a mark. Two that were r
 
 A matcher says in one status which groups are live, and that it has been through all of them. That stays true of a group wherever it moves, so the planner needs no fresh roster to end it. Tested by `FinalizeTest.oldSubscriptionsAreRespelled…` and on folders of the real 0.5.0 by `StoredFeaturesIT`. It was not timed on a large cluster.
 
+**The restore missed the newest old writes.** A backup took each shard's last checkpoint, and had what followed only in its feed, which a restore replays as it is. So a backup made right after `finalize` left some posts with old spellings, and the warning ended all the same. That showed in two runs of three from the real 0.5.0. The tests had passed since their writes were all in checkpoints. While a plan has old spellings, a backup now asks for checkpoints from past its own start. To respell the feed instead would change its checksums.
+
 **With a store it is still open.** The restore now also respells `all`, `none`, posts with marks and posts after the last leap (`RespelledStoreIT`). A running store could be mended, but not cheaply: the obstacles above stand for subscribes, and all copies of a shard would have to rewrite their posts at one position of the feed, and every result that one of them then enters be filled again. To refuse the `finalize` instead would deny every 0.5.0 with a store its upgrade in turn, for matches that it never had.

@@ -52,6 +52,9 @@ final class BackupRun {
   private final Set<Integer> triedThisRound = new HashSet<>();
   private long leastEnd = FeedWriter.NO_ANSWER;
 
+  /** A restore respells shards and not the feed, so they must hold the writes through here. */
+  private long oldSpellingsThrough;
+
   BackupRun(Env env, ClusterSpec cluster, long patienceMillis, CompletableFuture<Result> result) {
     this.env = env;
     List<Address> logs = cluster.logAddresses();
@@ -87,6 +90,9 @@ final class BackupRun {
     if (plan.lanes().isEmpty()) {
       goOn("the cluster has yet to start; see `nearwatch status`");
       return;
+    }
+    if (oldSpellingsThrough == 0 && plan.hasStore() && plan.oldSpellings()) {
+      oldSpellingsThrough = extent.end();
     }
     BackupParts parts = partsOf(plan);
     Set<Integer> all = parts.holders(plan).keySet();
@@ -133,8 +139,12 @@ final class BackupRun {
     return plan.hasStore() ? shards : groups;
   }
 
+  private long leastPosition(Plan plan, int id) {
+    return Math.max(oldSpellingsThrough, partsOf(plan).leastPosition(plan, id));
+  }
+
   private boolean isOutdated(int id, long position, FeedBackup.Extent extent) {
-    return position < partsOf(extent.plan()).leastPosition(extent.plan(), id)
+    return position < leastPosition(extent.plan(), id)
         || (position <= extent.end() && !extent.leadsOnFrom(position));
   }
 
@@ -169,7 +179,7 @@ final class BackupRun {
         plan,
         id,
         source,
-        Math.max(extent.start(), parts.leastPosition(plan, id)),
+        Math.max(extent.start(), leastPosition(plan, id)),
         taken -> {
           fetching.remove(id);
           patience.fetchEnded(id);

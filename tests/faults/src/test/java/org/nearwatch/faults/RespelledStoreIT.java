@@ -30,18 +30,41 @@ class RespelledStoreIT {
   @Test
   void itAlsoRespellsFiltersAndLaterPostsAndEndsTheWarning() throws Exception {
     Path dir = StoredFeaturesIT.unpack("store-0.5.0");
+
+    try (var cluster = StoreFoundingIT.start(finalizedAndRestored(restored(dir)))) {
+      StoreFoundingIT.awaitRespelled(cluster);
+      StoreFoundingIT.assertNewSearchesFindOldPosts(cluster, Map.of("mens jeans", "men's jeans"));
+      StoredFeaturesIT.assertOldSearchesDoWithoutApostrophes(cluster, dir);
+    }
+  }
+
+  /** A restore respells only the shards, and replays the backup's feed as it is. */
+  @Test
+  void theBackupForThatLeavesNoEarlierWriteToItsFeed() throws Exception {
+    Path dir = restored(StoredFeaturesIT.unpack("store-0.5.0"));
+    try (var cluster = StoreFoundingIT.start(dir)) {
+      cluster.awaitHealthy();
+      cluster.insist("POST", "/v1/cluster/finalize", "");
+      // The second comes after the checkpoints that a finalize sets off.
+      for (String text : List.of("firstwrite", "secondwrite")) {
+        cluster.insist("POST", "/v1/posts", "{\"lat\":0,\"lon\":0,\"text\":\"" + text + "\"}");
+        Path backup = dir.resolve(text);
+        Path file = dir.resolve(StoredClusterIT.DESCRIPTION);
+        run(nearwatch(List.of("backup", backup.toString(), "--cluster=" + file)));
+
+        run("grep", "-rq", "--include=shard-*", text, backup);
+      }
+    }
+  }
+
+  private static Path restored(Path dir) throws Exception {
     Path fresh = Programs.freshFolder("respelled-features");
     run("cp", "-R", dir.resolve(StoredClusterIT.BACKUP), fresh);
     Files.writeString(
         fresh.resolve(StoredClusterIT.DESCRIPTION),
         Cluster.withStores(Cluster.description(Cluster.PORT, "")));
     run(nearwatch(StoreFoundingIT.restore(fresh)));
-
-    try (var cluster = StoreFoundingIT.start(finalizedAndRestored(fresh))) {
-      StoreFoundingIT.awaitRespelled(cluster);
-      StoreFoundingIT.assertNewSearchesFindOldPosts(cluster, Map.of("mens jeans", "men's jeans"));
-      StoredFeaturesIT.assertOldSearchesDoWithoutApostrophes(cluster, dir);
-    }
+    return fresh;
   }
 
   /** Gives the folder of the restored cluster. */
