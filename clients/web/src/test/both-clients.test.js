@@ -32,18 +32,46 @@ const WRITES = {
   max: (client, number) => client.subscribe({ ...SEARCH, where: { price: { max: Number(number) } } }),
 };
 
+/** These give their own outcome. */
+const TOLD = {
+  dataOf: async (client, owner) => (await client.subscriptionPage({ owner })).subscriptions[0].dataJson,
+  async alerts(client, from) {
+    const heard = [];
+    const hear = (...words) => heard.push(words.filter((word) => word !== undefined).join(" "));
+    const listener = {
+      onAlerts({ post, previous, alerts }) {
+        hear("post", post.position, post.dataJson, JSON.stringify(previous?.attributes));
+        for (const each of alerts) hear(each.id, each.cause, each.distance_m, each.owner, each.dataJson);
+      },
+      onResumable: ({ after, run }) => hear("at", after, run),
+    };
+    const [after, run] = from === "now" ? [] : from.split(".");
+    const stream = client.alerts(listener, { after: after && Number(after), run, part: 1, parts: 4 });
+    hear(await stream.done.catch(describe));
+    return heard.join("; ");
+  },
+};
+
+function describe({ status, passing, unknownId, oldest }) {
+  const gap = oldest === undefined ? "" : `, oldest ${oldest}`;
+  return `failed ${status}${passing ? ", passing" : ""}${unknownId ? ", unknown id" : ""}${gap}`;
+}
+
 async function outcomeOf(client, line) {
   const [call] = line.split(" -> ");
   const [name, id] = call.replace("& ", "").split(" ");
   try {
+    if (name in TOLD) return `${call} -> ${await TOLD[name](client, id)}`;
     const found = await (READS[name] ?? WRITES[name])(client, id);
     return `${call} -> ${name in WRITES ? "stored" : found ? "found" : "none"}`;
-  } catch ({ status, passing, unknownId }) {
-    return `${call} -> failed ${status}${passing ? ", passing" : ""}${unknownId ? ", unknown id" : ""}`;
+  } catch (failure) {
+    return `${call} -> ${describe(failure)}`;
   }
 }
 
 function requestOf({ method, url, headers }, body) {
+  const [path, query] = decodeURIComponent(url).split("?");
+  if (path === "/v1/alerts") return `alerts ${query.split("&").sort().join(" ")}`;
   const request = `${method} ${url.replace(/\?(?!id=).*/, "")}`;
   if (request !== "POST /v1/batch") {
     return `${request} ${body}`.replace(/POST \/v1\/sources\/client:[\w-]+\/claim \{}/, "claim").trim();
@@ -57,6 +85,7 @@ function bodyOf(status, brief) {
   const problem = '{"status":$1,"detail":"no",$2}';
   return brief
     .replaceAll(" | ", "\n")
+    .replace(/^(alerts|progress|other) (.*)/gm, "event: $1\ndata: $2\n\n")
     .replace(/@(\d+)/g, '{"position":$1}')
     .replace(/!(\d+)(.*)/g, status === 200 ? `{"error":${problem}}` : problem)
     .replaceAll(",}", "}");

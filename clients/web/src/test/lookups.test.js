@@ -51,3 +51,10 @@ test("only the cluster's own 404 says that an id is unknown", async (t) => {
   await assert.rejects(client.unsubscribe("s"), { status: 404, unknownId: false });
   await assert.rejects(client.livePost(".."), TypeError);
 });
+
+test("a search's data is not taken for that of its matches", async (t) => {
+  const json = '{"id":"s","position":9,"data":[{"data":1.0}],"matches":[{"id":"a"},{"id":"b","data":2.0}]}';
+  const { client } = await scripted(t, [(response) => response.end(json)]);
+  const { dataJson, matches } = await client.read("s");
+  assert.deepEqual([dataJson, ...matches.map((each) => each.dataJson)], ['[{"data":1.0}]', undefined, "2.0"]);
+});

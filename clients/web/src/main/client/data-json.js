@@ -1,4 +1,4 @@
-// A post's data as text. JSON.parse rounds long numbers and drops repeated keys, and Node 20 cannot give their source.
+// Users' data as text. JSON.parse rounds long numbers and drops repeated keys, and Node 20 cannot give their source.
 
 import { NearwatchError } from "./error.js";
 
@@ -7,22 +7,42 @@ import { NearwatchError } from "./error.js";
 /** A whole string, a bracket, a comma or a colon. What lies between these is numbers, words and spaces. */
 const TOKENS = /"[^"\\]*(?:\\.[^"\\]*)*"|[[\]{},:]/g;
 
-/** A match's fields lie within the result, its array of matches, and the match. */
-const MATCH_DEPTH = 3;
-
 /**
- * Parses an event or the answer to a read, and gives each match that has `data` its `dataJson`.
+ * Parses an event or the answer to a read, and gives whatever has `data` its `dataJson`.
  * @param {string} json
  */
 export function parseResult(json) {
-  const result = JSON.parse(json);
-  /** @type {object[]} */
-  const matches = (result.posts ?? result.matches ?? result.added ?? []).filter(
-    (/** @type {object} */ match) => "data" in match,
-  );
-  const texts = dataTexts(json);
-  for (const match of matches) withDataJson(match, texts.next().value);
-  return result;
+  return parseWithData(json, ["posts", "matches", "added"]);
+}
+
+/**
+ * The same for an event of alerts.
+ * @param {string} json
+ */
+export function parseAlerts(json) {
+  return parseWithData(json, ["post", "alerts"]);
+}
+
+/**
+ * The same for a page of subscriptions.
+ * @param {string} json
+ */
+export function parsePage(json) {
+  return parseWithData(json, ["subscriptions"]);
+}
+
+/**
+ * @param {string} json An object.
+ * @param {string[]} holders Its members that may have data, like itself. Each is an object or a list of them.
+ */
+function parseWithData(json, holders) {
+  const whole = JSON.parse(json);
+  if (!json.includes('"data"')) return whole;
+  for (const { member, element, text } of dataTexts(json, holders)) {
+    const holder = member === undefined ? whole : whole[member];
+    withDataJson(Array.isArray(holder) ? holder[element] : holder, text);
+  }
+  return whole;
 }
 
 /**
@@ -72,18 +92,32 @@ export function matchOf(post, distance_m) {
   });
 }
 
-/** @param {string} json */
-function* dataTexts(json) {
+/**
+ * Users' own names may be "data" too, so it goes by where a name stands.
+ * @param {string} json
+ * @param {string[]} holders
+ */
+function* dataTexts(json, holders) {
   let depth = 0;
   let previous = "";
+  /** @type {string | undefined} The holder that it is in. */
+  let member;
+  let element = 0;
+  let dataDepth = 1;
   let from = -1;
   for (const { 0: token, index } of json.matchAll(TOKENS)) {
-    if (depth === MATCH_DEPTH && token === ":" && previous === '"data"') {
-      from = index + 1;
-    } else if (depth === MATCH_DEPTH && from >= 0 && (token === "," || token === "}")) {
-      yield json.slice(from, index);
+    if (depth === dataDepth && from >= 0 && (token === "," || token === "}")) {
+      yield { member, element, text: json.slice(from, index) };
       from = -1;
     }
+    if (depth === 1 && token === ":") {
+      member = holders.find((name) => previous === `"${name}"`);
+      element = 0;
+      dataDepth = 1;
+    }
+    if (depth === dataDepth && token === ":" && previous === '"data"') from = index + 1;
+    if (depth === 1 && member && (token === "{" || token === "[")) dataDepth = token === "{" ? 2 : 3;
+    if (depth === 2 && token === ",") element++;
     if (token === "{" || token === "[") depth++;
     if (token === "}" || token === "]") depth--;
     previous = token;

@@ -9,6 +9,11 @@ export declare class NearwatchError extends Error {
     /** Whether the cluster says that it has nothing under the id. A 404 alone may be of the path. */
     unknownId: boolean;
     /**
+     * If alerts can no longer be read from where they were asked for: the position after which they can be.
+     * @type {number | undefined}
+     */
+    oldest: number | undefined;
+    /**
      * @param {number} status
      * @param {string} message
      */

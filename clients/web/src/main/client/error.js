@@ -15,6 +15,11 @@ export class NearwatchError extends Error {
     this.fromGateway = false;
     /** Whether the cluster says that it has nothing under the id. A 404 alone may be of the path. */
     this.unknownId = false;
+    /**
+     * If alerts can no longer be read from where they were asked for: the position after which they can be.
+     * @type {number | undefined}
+     */
+    this.oldest = undefined;
   }
 }
 
@@ -38,6 +43,7 @@ export function refusal(status, body) {
     const own = new NearwatchError(status, body.detail);
     own.fromGateway = true;
     own.unknownId = status === 404 && UNKNOWN_ID.test(body.detail);
+    if (status === 410 && typeof body.oldest === "number") own.oldest = body.oldest;
     facts.set(own, { problem: body });
     return own;
   }

@@ -84,6 +84,10 @@ export type Subscription = {
      * Any JSON of up to 1 KiB. It comes back in reads, lists and alerts.
      */
     data?: unknown;
+    /**
+     * The same as JSON text, as for a post.
+     */
+    dataJson?: string;
 };
 export type Subscribed = Omit<Subscription, "key"> & {
     id: string;
@@ -186,7 +190,7 @@ export type Change = {
 };
 export type ResumePoint = {
     /**
-     * What has changed since this position is sent; 0 gives all that is in the results.
+     * What has come since this position is sent. For changes, 0 gives all that is in the results.
      */
     after: number;
     /**
@@ -194,14 +198,14 @@ export type ResumePoint = {
      */
     run?: string;
 };
-export type ChangeListener = {
-    onChange: (change: Change) => void;
+export type ResumeListener = {
     /**
-     * Store this, and give it to `changes` after a restart.
+     * Store this, and begin from it after a restart.
      */
     onResumable?: (point: ResumePoint) => void;
     /**
-     * Every match that is in a result as of here has come.
+     * Every match that is in a result as of here has come, or every
+     * alert for the posts up to here.
      */
     onProgress?: (position: number) => void;
     /**
@@ -212,6 +216,40 @@ export type ChangeListener = {
      * The stream is being opened again.
      */
     onInterruption?: (cause: NearwatchError) => void;
+};
+export type ChangeListener = ResumeListener & {
+    onChange: (change: Change) => void;
+};
+export type Alert = {
+    /**
+     * The search's.
+     */
+    id: string;
+    cause: "new" | "entered" | "drop";
+    distance_m: number;
+    owner?: string;
+    /**
+     * The search's.
+     */
+    data?: unknown;
+    /**
+     * The same as JSON text.
+     */
+    dataJson?: string;
+};
+export type PostAlerts = {
+    post: Omit<Match, "distance_m">;
+    /**
+     * The post that it replaced.
+     */
+    previous?: {
+        position: number;
+        attributes?: Record<string, Value>;
+    };
+    alerts: Alert[];
+};
+export type AlertListener = ResumeListener & {
+    onAlerts: (event: PostAlerts) => void;
 };
 export type Watch = {
     /**
@@ -254,6 +292,7 @@ export type Watch = {
  * @property {{drop?: string}} [alert] Every new match alerts, and so does a fall in the attribute `drop`.
  * @property {boolean} [paused] Its alerts are off.
  * @property {unknown} [data] Any JSON of up to 1 KiB. It comes back in reads, lists and alerts.
+ * @property {string} [dataJson] The same as JSON text, as for a post.
  */
 /** @typedef {Omit<Subscription, "key"> & {id: string, since: number}} Subscribed `since` is its position. */
 /**
@@ -306,17 +345,34 @@ export type Watch = {
  */
 /**
  * @typedef {object} ResumePoint
- * @property {number} after What has changed since this position is sent; 0 gives all that is in the results.
+ * @property {number} after What has come since this position is sent. For changes, 0 gives all that is in the results.
  * @property {string} [run] Says which history the position is of.
  */
 /**
- * @typedef {object} ChangeListener If a call returns a promise, the stream waits for it.
- * @property {(change: Change) => void} onChange
- * @property {(point: ResumePoint) => void} [onResumable] Store this, and give it to `changes` after a restart.
- * @property {(position: number) => void} [onProgress] Every match that is in a result as of here has come.
+ * @typedef {object} ResumeListener If a call returns a promise, the stream waits for it.
+ * @property {(point: ResumePoint) => void} [onResumable] Store this, and begin from it after a restart.
+ * @property {(position: number) => void} [onProgress] Every match that is in a result as of here has come, or every
+ *   alert for the posts up to here.
  * @property {(position: number) => void} [onHeldUp] There has been no progress for too long.
  * @property {(cause: NearwatchError) => void} [onInterruption] The stream is being opened again.
  */
+/** @typedef {ResumeListener & {onChange: (change: Change) => void}} ChangeListener */
+/**
+ * @typedef {object} Alert It is known by its `id` and its post's position, and may come again after an interruption.
+ * @property {string} id The search's.
+ * @property {"new" | "entered" | "drop"} cause
+ * @property {number} distance_m
+ * @property {string} [owner]
+ * @property {unknown} [data] The search's.
+ * @property {string} [dataJson] The same as JSON text.
+ */
+/**
+ * @typedef {object} PostAlerts Some of one post's alerts.
+ * @property {Omit<Match, "distance_m">} post
+ * @property {{position: number, attributes?: Record<string, Value>}} [previous] The post that it replaced.
+ * @property {Alert[]} alerts
+ */
+/** @typedef {ResumeListener & {onAlerts: (event: PostAlerts) => void}} AlertListener */
 /**
  * @typedef {object} Watch
  * @property {Promise<void>} done Settles when the watch is closed or all its subscriptions have
@@ -430,6 +486,25 @@ export declare class Nearwatch {
         part?: number;
         parts?: number;
         everyMs?: number;
+    }): Watch & {
+        readonly started: Promise<void>;
+    };
+    /**
+     * Follows the alerts of all searches, and reconnects until it is closed. If some can no longer be read, `done`
+     * rejects with an error that has `oldest`.
+     * @param {AlertListener} listener
+     * @param {object} [options]
+     * @param {number} [options.after] From `onResumable`. If left out, it begins at the present.
+     * @param {string} [options.run] From the same.
+     * @param {number} [options.part] Which of the `parts` to follow, counted from 0.
+     * @param {number} [options.parts] Among how many readers the searches are divided: 1.
+     * @returns {Watch & {readonly started: Promise<void>}} No alert is missed for a post after `started` resolves.
+     */
+    alerts(listener: AlertListener, { after, run, part, parts }?: {
+        after?: number;
+        run?: string;
+        part?: number;
+        parts?: number;
     }): Watch & {
         readonly started: Promise<void>;
     };

@@ -1,8 +1,8 @@
 // A Nearwatch client for browsers and Node 20. It needs no build step: the folder is used as it is.
 
-import { ChangeStream } from "./change-stream.js";
-import { parseResult } from "./data-json.js";
+import { parseAlerts, parsePage, parseResult } from "./data-json.js";
 import { NearwatchError } from "./error.js";
+import { FeedStream } from "./feed-stream.js";
 import { Gateways } from "./gateways.js";
 import { randomName } from "./random-name.js";
 import { ResultStream } from "./result-stream.js";
@@ -46,6 +46,7 @@ export { NearwatchError };
  * @property {{drop?: string}} [alert] Every new match alerts, and so does a fall in the attribute `drop`.
  * @property {boolean} [paused] Its alerts are off.
  * @property {unknown} [data] Any JSON of up to 1 KiB. It comes back in reads, lists and alerts.
+ * @property {string} [dataJson] The same as JSON text, as for a post.
  */
 
 /** @typedef {Omit<Subscription, "key"> & {id: string, since: number}} Subscribed `since` is its position. */
@@ -107,18 +108,39 @@ export { NearwatchError };
 
 /**
  * @typedef {object} ResumePoint
- * @property {number} after What has changed since this position is sent; 0 gives all that is in the results.
+ * @property {number} after What has come since this position is sent. For changes, 0 gives all that is in the results.
  * @property {string} [run] Says which history the position is of.
  */
 
 /**
- * @typedef {object} ChangeListener If a call returns a promise, the stream waits for it.
- * @property {(change: Change) => void} onChange
- * @property {(point: ResumePoint) => void} [onResumable] Store this, and give it to `changes` after a restart.
- * @property {(position: number) => void} [onProgress] Every match that is in a result as of here has come.
+ * @typedef {object} ResumeListener If a call returns a promise, the stream waits for it.
+ * @property {(point: ResumePoint) => void} [onResumable] Store this, and begin from it after a restart.
+ * @property {(position: number) => void} [onProgress] Every match that is in a result as of here has come, or every
+ *   alert for the posts up to here.
  * @property {(position: number) => void} [onHeldUp] There has been no progress for too long.
  * @property {(cause: NearwatchError) => void} [onInterruption] The stream is being opened again.
  */
+
+/** @typedef {ResumeListener & {onChange: (change: Change) => void}} ChangeListener */
+
+/**
+ * @typedef {object} Alert It is known by its `id` and its post's position, and may come again after an interruption.
+ * @property {string} id The search's.
+ * @property {"new" | "entered" | "drop"} cause
+ * @property {number} distance_m
+ * @property {string} [owner]
+ * @property {unknown} [data] The search's.
+ * @property {string} [dataJson] The same as JSON text.
+ */
+
+/**
+ * @typedef {object} PostAlerts Some of one post's alerts.
+ * @property {Omit<Match, "distance_m">} post
+ * @property {{position: number, attributes?: Record<string, Value>}} [previous] The post that it replaced.
+ * @property {Alert[]} alerts
+ */
+
+/** @typedef {ResumeListener & {onAlerts: (event: PostAlerts) => void}} AlertListener */
 
 /**
  * @typedef {object} Watch
@@ -238,7 +260,7 @@ export class Nearwatch {
     }
     // Each page waits for a tick of the log, so ask for the largest.
     const path = `/v1/subscriptions?${queryOf({ ...query, limit: query.limit ?? 1000 })}`;
-    return JSON.parse(await this.#gateways.call("GET", path, (page) => Array.isArray(page?.subscriptions)));
+    return parsePage(await this.#gateways.call("GET", path, (page) => Array.isArray(page?.subscriptions)));
   }
 
   /**
@@ -290,7 +312,41 @@ export class Nearwatch {
    */
   changes(listener, { after, run, part = 0, parts = 1, everyMs = 1000 } = {}) {
     const query = queryOf({ part: `${part}/${parts}`, every_ms: everyMs, after, run });
-    return new ChangeStream(this.#gateways, listener, query, this.#streaming.silenceMs).start();
+    return this.#follow("/v1/changes", query, listener, ({ name, data, id }) => {
+      if (name !== "change") return;
+      const { run, ...change } = parseResult(data);
+      // Never from the change's own position, which other changes may share.
+      return { tell: () => listener.onChange(change), after: id, run };
+    });
+  }
+
+  /**
+   * Follows the alerts of all searches, and reconnects until it is closed. If some can no longer be read, `done`
+   * rejects with an error that has `oldest`.
+   * @param {AlertListener} listener
+   * @param {object} [options]
+   * @param {number} [options.after] From `onResumable`. If left out, it begins at the present.
+   * @param {string} [options.run] From the same.
+   * @param {number} [options.part] Which of the `parts` to follow, counted from 0.
+   * @param {number} [options.parts] Among how many readers the searches are divided: 1.
+   * @returns {Watch & {readonly started: Promise<void>}} No alert is missed for a post after `started` resolves.
+   */
+  alerts(listener, { after, run, part = 0, parts = 1 } = {}) {
+    return this.#follow("/v1/alerts", queryOf({ part: `${part}/${parts}`, after, run }), listener, ({ name, data }) => {
+      if (name !== "alerts") return;
+      const event = parseAlerts(data);
+      return { tell: () => listener.onAlerts(event) };
+    });
+  }
+
+  /**
+   * @param {string} path
+   * @param {URLSearchParams} query
+   * @param {ResumeListener} listener
+   * @param {import("./feed-stream.js").OwnEvents} ownEvents
+   */
+  #follow(path, query, listener, ownEvents) {
+    return new FeedStream(this.#gateways, path, query, ownEvents, listener, this.#streaming.silenceMs).start();
   }
 
   /**

@@ -1,8 +1,5 @@
 package org.nearwatch.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +24,7 @@ public record ChangeQuery(
 
   /** The same, from a stored progress. With 0 it starts with all that is in the results. */
   public static ChangeQuery after(long position) {
-    return fromNow().resumed(position);
+    return new ChangeQuery(OptionalLong.of(position), 0, 1, fromNow().every());
   }
 
   /** Only one of so many parts, counted from 0. A subscription never changes its part. */
@@ -46,15 +43,5 @@ public record ChangeQuery(
    */
   public ChangeQuery inRun(@Nullable String value) {
     return new ChangeQuery(after, part, parts, every, value);
-  }
-
-  ChangeQuery resumed(long position) {
-    return new ChangeQuery(OptionalLong.of(position), part, parts, every, run);
-  }
-
-  String path() {
-    String path = "/v1/changes?part=" + part + "/" + parts + "&every_ms=" + every.toMillis();
-    path += run == null ? "" : "&run=" + URLEncoder.encode(run, UTF_8);
-    return after.isPresent() ? path + "&after=" + after.getAsLong() : path;
   }
 }

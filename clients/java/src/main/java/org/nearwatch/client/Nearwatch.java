@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
@@ -231,6 +232,27 @@ public final class Nearwatch implements AutoCloseable {
   public Changes changes(ChangeQuery query, ChangeListener listener) {
     hasWatched = true;
     return new Changes(gateways, silence, query, listener);
+  }
+
+  /**
+   * Follows the alerts of all searches, or of a part of them, until it is closed. It begins as
+   * {@link #changes} does.
+   */
+  public Alerts alerts(AlertQuery query, AlertListener listener) {
+    hasWatched = true;
+    return new Alerts(
+        gateways,
+        silence,
+        query,
+        json -> Json.answer(json, PostAlerts.class),
+        listener::onAlerts,
+        listener);
+  }
+
+  /** The same, for a caller that passes each event's data on as a line of JSON, unparsed. */
+  public Alerts alertLines(AlertQuery query, Consumer<String> onLine, ResumeListener listener) {
+    hasWatched = true;
+    return new Alerts(gateways, silence, query, String::strip, onLine, listener);
   }
 
   /** The time of day, by a gateway's clock. */

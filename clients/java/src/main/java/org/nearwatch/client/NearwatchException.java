@@ -2,6 +2,7 @@ package org.nearwatch.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import java.util.OptionalLong;
 
 /** A call failed for good, or for longer than the client's patience. */
 public final class NearwatchException extends RuntimeException {
@@ -134,6 +135,13 @@ public final class NearwatchException extends RuntimeException {
   /** Whether a later claim, a restore or a forced recovery has ended a {@link Claim}. */
   public boolean isFenced() {
     return problem.path("fenced").asBoolean();
+  }
+
+  /** If alerts can no longer be read from where they were asked for: after which they can be. */
+  public OptionalLong oldest() {
+    return status == 410 && problem.path("oldest").isIntegralNumber()
+        ? OptionalLong.of(problem.path("oldest").asLong())
+        : OptionalLong.empty();
   }
 
   /** The HTTP status, or 0 if no gateway answered. */

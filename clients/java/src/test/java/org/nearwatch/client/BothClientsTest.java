@@ -13,6 +13,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -88,12 +89,59 @@ class BothClientsTest {
       case "livePost" -> found = client.livePost(id).orElse(null);
       case "read" -> found = client.read(id);
       case "list" -> found = client.subscriptions(id, null);
+      case "alerts" -> {
+        return CompletableFuture.completedFuture(hearAlerts(id));
+      }
+      case "dataOf" -> {
+        Subscription listed = client.subscriptions(id, null).subscriptions().get("s");
+        return CompletableFuture.completedFuture(String.valueOf(listed.data()));
+      }
       case "call" -> found = client.call("GET", id);
       default -> {
         return write(name, id).thenApply(receipt -> "stored");
       }
     }
     return CompletableFuture.completedFuture(found == null ? "none" : "found");
+  }
+
+  /** {@code from} is "now" or POSITION.RUN. */
+  private String hearAlerts(String from) {
+    List<String> heard = new CopyOnWriteArrayList<>();
+    var listener =
+        new AlertListener() {
+          @Override
+          public void onAlerts(PostAlerts event) {
+            String was = event.previous() == null ? null : event.previous().attributes().toString();
+            heard.add(present("post", event.post().position(), event.post().dataJson(), was));
+            for (PostAlerts.Alert each : event.alerts()) {
+              heard.add(
+                  present(
+                      each.id(),
+                      each.cause(),
+                      each.distanceMeters(),
+                      each.owner(),
+                      each.dataJson()));
+            }
+          }
+
+          @Override
+          public void onResumable(long position, String run) {
+            heard.add(present("at", position, run));
+          }
+        };
+    String[] place = from.split("\\.", -1);
+    AlertQuery query =
+        from.equals("now")
+            ? AlertQuery.fromNow()
+            : AlertQuery.after(Long.parseLong(place[0])).inRun(place[1]);
+    try (Alerts alerts = client.alerts(query.inPart(1, 4), listener)) {
+      heard.add(alerts.done().handle((none, failure) -> describe(failure)).join());
+    }
+    return String.join("; ", heard);
+  }
+
+  private static String present(Object... words) {
+    return Stream.of(words).filter(Objects::nonNull).map(String::valueOf).collect(joining(" "));
   }
 
   private CompletableFuture<Receipt> write(String name, String id) throws InterruptedException {
@@ -125,6 +173,7 @@ class BothClientsTest {
             + failure.status()
             + (failure.isPassing() ? ", passing" : "")
             + (failure.isUnknownId() ? ", unknown id" : "")
+            + (failure.oldest().isPresent() ? ", oldest " + failure.oldest().getAsLong() : "")
         : cause.toString();
   }
 
@@ -154,12 +203,18 @@ class BothClientsTest {
     String problem = "{\"status\":$1,\"detail\":\"no\",$2}";
     return brief
         .replace(" | ", "\n")
+        .replaceAll("(?m)^(alerts|progress|other) (.*)", "event: $1\ndata: $2\n\n")
         .replaceAll("@(\\d+)", "{\"position\":$1}")
         .replaceAll("!(\\d+)(.*)", status == 200 ? "{\"error\":" + problem + "}" : problem)
         .replace(",}", "}");
   }
 
   private static String requestOf(HttpExchange exchange) throws IOException {
+    if (exchange.getRequestURI().getPath().equals("/v1/alerts")) {
+      return Stream.of(exchange.getRequestURI().getQuery().split("&", -1))
+          .sorted()
+          .collect(joining(" ", "alerts ", ""));
+    }
     String request =
         exchange.getRequestMethod()
             + " "

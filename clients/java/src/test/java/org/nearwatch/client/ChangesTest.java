@@ -57,13 +57,15 @@ class ChangesTest {
         };
     try (Nearwatch client =
             Nearwatch.at("http://127.0.0.1:" + server.getAddress().getPort()).connect();
-        Changes changes = client.changes(ChangeQuery.fromNow().inPart(1, 4), listener)) {
+        Changes changes =
+            client.changes(
+                ChangeQuery.fromNow().mergedWithin(Duration.ofMinutes(2)).inPart(1, 4), listener)) {
       assertThatThrownBy(changes.done()::join).hasRootCauseMessage("no");
     } finally {
       server.stop(0);
     }
 
-    String first = "part=1/4&every_ms=1000";
+    String first = "part=1/4&every_ms=120000";
     assertThat(queries)
         .containsExactly(
             first, first + "&run=a&after=9", first + "&run=b&after=10", first + "&run=c&after=10");
@@ -121,14 +123,5 @@ class ChangesTest {
     } finally {
       server.stop(0);
     }
-  }
-
-  @Test
-  void theTimeToMergeWithinOutlastsAResumeAndLeavesTheRestOfTheQuery() {
-    ChangeQuery query = ChangeQuery.after(7).inPart(1, 4).mergedWithin(Duration.ofMinutes(2));
-
-    assertThat(query.path()).isEqualTo("/v1/changes?part=1/4&every_ms=120000&after=7");
-    assertThat(query.inPart(2, 4).resumed(9).path())
-        .isEqualTo("/v1/changes?part=2/4&every_ms=120000&after=9");
   }
 }

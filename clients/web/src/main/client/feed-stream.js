@@ -1,4 +1,3 @@
-import { parseResult } from "./data-json.js";
 import { BEGUN, events, HELD_UP } from "./events.js";
 import { lastingStream } from "./lasting-stream.js";
 import { Patience } from "./patience.js";
@@ -6,11 +5,18 @@ import { Pulse } from "./pulse.js";
 
 /** @import { Gateways } from "./gateways.js" */
 /** @import { Step } from "./lasting-stream.js" */
-/** @import { ChangeListener } from "./nearwatch.js" */
+/** @import { ResumeListener } from "./nearwatch.js" */
 
-/** A stream of all changes that outlives its connections. It keeps nothing but the place to resume from. */
-export class ChangeStream {
+/**
+ * @typedef {(event: {name: string, data: string, id?: string}) => {tell: Step, after?: string, run?: string} | void}
+ *   OwnEvents Reads an event other than a progress: what to tell the listener, and any place to resume from then.
+ */
+
+/** A stream of all changes or all alerts that outlives its connections. It keeps nothing but the place to resume from. */
+export class FeedStream {
   #gateways;
+  #path;
+  #ownEvents;
   #listener;
   #query;
   #silenceMs;
@@ -20,12 +26,16 @@ export class ChangeStream {
 
   /**
    * @param {Gateways} gateways
-   * @param {ChangeListener} listener
+   * @param {string} path
    * @param {URLSearchParams} query Its `after` and `run` move on with the stream.
+   * @param {OwnEvents} ownEvents
+   * @param {ResumeListener} listener
    * @param {number} silenceMs
    */
-  constructor(gateways, listener, query, silenceMs) {
+  constructor(gateways, path, query, ownEvents, listener, silenceMs) {
     this.#gateways = gateways;
+    this.#path = path;
+    this.#ownEvents = ownEvents;
     this.#listener = listener;
     this.#query = query;
     this.#silenceMs = silenceMs;
@@ -55,7 +65,7 @@ export class ChangeStream {
    */
   async *#follow(connection, closed) {
     const gateway = this.#gateways.current;
-    const open = () => this.#gateways.send(gateway, `/v1/changes?${this.#query}`, { signal: connection.signal });
+    const open = () => this.#gateways.send(gateway, `${this.#path}?${this.#query}`, { signal: connection.signal });
     try {
       const stream = events((inTime) => inTime(open()), connection, this.#pulse, this.#silenceMs, this.#silenceMs);
       for await (const event of stream) yield* this.#take(event);
@@ -78,16 +88,15 @@ export class ChangeStream {
       yield () => this.#listener.onHeldUp?.(Number(this.#query.get("after")));
     } else if (name === BEGUN) {
       if (id && !this.#query.has("after")) yield* this.#resumeFrom(id, data || undefined);
-    } else if (name === "change") {
-      const { run, ...change } = parseResult(data);
-      yield () => this.#listener.onChange(change);
-      // Never from the change's own position, which other changes may share.
-      if (id) yield* this.#resumeFrom(id, run);
     } else if (name === "progress") {
       const { position, run } = JSON.parse(data);
       this.#patience = new Patience(Infinity);
       yield* this.#resumeFrom(String(position), run);
       if (this.#pulse.progressed(position)) yield () => this.#listener.onProgress?.(position);
+    } else {
+      const own = this.#ownEvents({ name, data, id });
+      if (own) yield own.tell;
+      if (own?.after) yield* this.#resumeFrom(own.after, own.run);
     }
   }
 
