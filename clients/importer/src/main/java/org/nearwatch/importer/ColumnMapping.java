@@ -50,6 +50,9 @@ final class ColumnMapping {
           "within_m",
           Pattern.compile("(?:within|radius|(?:max)?distance)(?:m|meters|metres)?"));
 
+  private static final Pattern LIKE_KEYWORDS =
+      Pattern.compile(".*(?:quer(?:y|ies)|terms?|words?|phrases?|text|tags?)|search|q|kw");
+
   /** Objects may each have members of their own, and the terminal must not fill with notes. */
   private static final int MOST_NOTES = 20;
 
@@ -174,6 +177,7 @@ final class ColumnMapping {
   RowLayout of(long line, List<String> names, boolean isLocated) throws IOException {
     refuseSavedSearches(line, names);
     askAboutExpiry(line, names);
+    askAboutKeywords(line, names);
     Set<String> seen = new HashSet<>();
     for (String name : names) {
       if (!seen.add(name)) {
@@ -251,6 +255,19 @@ final class ColumnMapping {
     }
   }
 
+  /** A search that has lost its keywords would alert its owner to every post nearby. */
+  private void askAboutKeywords(long line, List<String> names) throws Refusal {
+    if (!kind.isPost() && !chosen.containsKey("keywords") && sources("keywords", names).isEmpty()) {
+      for (int column : unchosen(names, name -> LIKE_KEYWORDS.matcher(lettersOf(name)).matches())) {
+        throw new Refusal(
+            line,
+            ("%s may be the searches' keywords; add --column 'keywords=%1$s', or if they have none,"
+                    + " --column keywords=")
+                .formatted(names.get(column)));
+      }
+    }
+  }
+
   private void noteLookalike(String field, List<String> names) {
     Pattern like = LOOKALIKES.get(field);
     for (String name : names) {
@@ -263,15 +280,18 @@ final class ColumnMapping {
 
   /** Posts are public and stay for good, and a saved search tells where somebody lives. */
   private void refuseSavedSearches(long line, List<String> names) throws IOException {
-    if (kind.isPost()
-        && !chosen.containsKey("keywords")
-        && !sources("keywords", names).isEmpty()
-        && !called("k", names).isEmpty()) {
+    if (!kind.isPost() || chosen.containsKey("keywords") || sources("keywords", names).isEmpty()) {
+      return;
+    }
+    // A post's column "alert" alone may be of the weather.
+    boolean alerts = !called("alert", names).isEmpty() && sources("text", names).isEmpty();
+    if (alerts || !called("k", names).isEmpty()) {
       throw new Refusal(
           line,
-          "keywords and k make this a saved search, and posting it would publish its location for"
-              + " good; use `nearwatch subscribe`, or if these are posts, add --column keywords="
-              + names.get(sources("keywords", names).getFirst()));
+          ("keywords and %s make this a saved search, and posting it would publish its location for"
+               + " good; use `nearwatch subscribe`, or if these are posts, add --column"
+               + " keywords=%s")
+              .formatted(alerts ? "alert" : "k", names.get(sources("keywords", names).getFirst())));
     }
   }
 

@@ -28,7 +28,7 @@ record RowLayout(
   private static final String UNNAMED = "column ";
   private static final Set<String> OF_WORDS = Set.of("text", "keywords", "all", "none");
   private static final Set<String> WITHOUT_TEXTS =
-      Set.of("expires_at", "within_m", "where", "existing");
+      Set.of("expires_at", "within_m", "where", "existing", "k", "alert", "paused");
 
   /** The name of a column whose header is empty. */
   static String unnamed(int column) {
@@ -129,7 +129,8 @@ record RowLayout(
         BigDecimal metres = isNumber ? null : columns.notation.amountOf(name, cell.single(name));
         fields.set(field, metres == null ? cell.json() : fields.numberNode(metres));
       }
-      case "where", "alert" -> fields.set(field, cell.object(name).json());
+      case "where" -> fields.set(field, cell.object(name).json());
+      case "alert" -> putAlert(fields, name, cell);
       case "existing", "paused" -> fields.put(field, Typed.truth(name, cell.single(name)));
       case "keywords", "all", "none" ->
           keywords(name, cell).forEach(fields.withArrayProperty(field)::add);
@@ -161,6 +162,15 @@ record RowLayout(
       columns.note("%s is taken for a word in %s; %s".formatted(text, name, cure));
     }
     return false;
+  }
+
+  /** A site's table says whether a search alerts, and the API takes an object. */
+  private static void putAlert(ObjectNode fields, String name, Cell cell) {
+    if (Typed.trim(cell.text()).startsWith("{")) {
+      fields.set("alert", cell.object(name).json());
+    } else if (Typed.truth(name + ", unless it is a JSON object,", cell.single(name))) {
+      fields.putObject("alert");
+    }
   }
 
   private void putExpiry(ObjectNode fields, String name, Cell cell) {

@@ -26,7 +26,8 @@ public enum WriteKind {
           "existing",
           "owner",
           "alert",
-          "paused");
+          "paused",
+          "data");
 
   private final String op = name().toLowerCase(Locale.ROOT);
 

@@ -264,6 +264,47 @@ class ListingColumnsTest {
             "3 {'lat':1,'lon':2,'keywords':['bike'],'k':3}");
   }
 
+  @Test
+  void aSearchThatAlertsNeedsNeitherKeywordsNorK() throws Exception {
+    String file =
+        """
+        lat;lon;within_m;k;alert;paused;data
+        1;2;500;;yes;no;"{""row"": 12345678901234567890}"
+        1;2;500;NA;"{""drop"": ""price""}";1;house hunt
+        1;2;500;3;false;NA;
+        1;2;500;;daily;;
+        """;
+    assertThat(RowsTest.read(SUBSCRIBE, file))
+        .satisfiesExactly(
+            row ->
+                assertThat(row)
+                    .endsWith("500,'alert':{},'paused':false,'data':{'row':12345678901234567890}}"),
+            row ->
+                assertThat(row)
+                    .endsWith(
+                        "2,'within_m':500,'alert':{'drop':'price'},'paused':true,'data':'house"
+                            + " hunt'}"),
+            row -> assertThat(row).endsWith("'k':3,'within_m':500}"),
+            row -> assertThat(row).contains("alert, unless it is a JSON object, must be true or"));
+  }
+
+  @Test
+  void aSearchDoesNotLoseKeywordsThatHaveAnotherName() throws Exception {
+    String file = "lat,lon,Search Terms,within_m,alert\n1,2,piano,500,true\n";
+    assertThatThrownBy(() -> RowsTest.read(SUBSCRIBE, file))
+        .hasMessageContaining("add --column 'keywords=Search Terms'");
+    assertThat(RowsTest.read(SUBSCRIBE, file, "keywords=Search Terms").getFirst())
+        .contains("'keywords':['piano']");
+    assertThat(RowsTest.read(SUBSCRIBE, file, "keywords=").getFirst())
+        .contains("{'lat':1,'lon':2,'within_m':500,'alert':{}}");
+  }
+
+  @Test
+  void searchesThatOnlyAlertAreNotPosted() {
+    assertThatThrownBy(() -> RowsTest.read(POST, "lat,lon,keywords,alert\n1,2,piano,true\n"))
+        .hasMessageContaining("keywords and alert make this a saved search");
+  }
+
   private static String post(String column, String cell, @Nullable String... options)
       throws Exception {
     String[] given = Stream.of(options).filter(Objects::nonNull).toArray(String[]::new);
