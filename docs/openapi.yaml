@@ -695,6 +695,31 @@ paths:
         "503": { $ref: "#/components/responses/Unavailable" }
         default: { $ref: "#/components/responses/Other" }
 
+webhooks:
+  alerts:
+    post:
+      operationId: forwardedAlerts
+      summary: What nearwatch forward posts to your site
+      description: It is signed as Standard Webhooks says. An alert may come again, in another message.
+      security: []
+      parameters:
+        - { name: webhook-id, in: header, required: true, schema: { type: string } }
+        - { name: webhook-timestamp, in: header, required: true, schema: { type: integer } }
+        - { name: webhook-signature, in: header, required: true, schema: { type: string } }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [events]
+              properties:
+                events: { type: array, minItems: 1, maxItems: 500, items: { $ref: "#/components/schemas/AlertsEvent" } }
+      responses:
+        2XX: { description: All of them have been taken. }
+        "413": { description: They are sent again in shorter bodies. }
+        default: { description: It is sent again after a pause. }
+
 components:
   securitySchemes:
     post: { type: http, scheme: bearer, description: A line of post.tokens. }

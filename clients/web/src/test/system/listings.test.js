@@ -29,56 +29,63 @@ test("the walk-through for a listings site", async (t) => {
   const env = { NEARWATCH_URL: URL_OF_GATEWAY, NEARWATCH_JAVA_OPTS: SMALL_JVMS };
   const terminal = (script) => start(t, ["sh", "-ec", script], env);
 
-  /** The answers that a block prints. `ID` lasts, as it would in one terminal. */
+  /** The answers that a block prints. */
   async function type(script) {
-    const shell = terminal(`${script}\nprintf '\\n%s' "$ID"`);
+    const shell = terminal(script);
     assert.equal(await shell.status, 0, shell.err);
     const lines = shell.out.split("\n");
-    env.ID = lines.pop();
     const answers = lines.filter((line) => line.startsWith("{")).map((line) => JSON.parse(line));
     for (const { detail } of answers) assert.equal(detail, undefined);
     return answers;
   }
-  const list = async (script) => (await type(script))[0].matches.map(({ text }) => text);
-  const state = () => JSON.parse(readFileSync("state.json", "utf8"));
-  const notifierPasses = (answers) => until(() => assert.ok(state().point.after >= answers.at(-1).position));
+  const placeIn = (file) => JSON.parse(readFileSync(file, "utf8"));
+  async function printedUpTo(program, isPast) {
+    await until(() => assert.ok(isPast()));
+    program.child.kill("SIGKILL");
+    await program.status;
+    return program.out.split("\n").slice(0, -1);
+  }
 
   await whenReady(terminal(`exec ${next("sh")} --port ${PORT}`));
   await type(next("sh"));
-  assert.deepEqual(await list(next("sh")), ["Old bike"]);
-
-  next("js");
-  const notify = `exec ${next("sh")}`;
-  const notifier = terminal(notify);
-  await until(() => assert.ok(state().point.after > 0));
-  await notifierPasses(await type(next("sh")));
-  notifier.child.kill("SIGKILL");
-  await notifier.status;
-  assert.equal(notifier.out.trim(), next("text"));
-
-  // As if it had crashed before it stored any point, so that both matches come again.
-  writeFileSync("state.json", JSON.stringify({ ...state(), point: { after: 0 } }));
-  const restarted = terminal(notify);
-  await type(next("sh"));
-  const read = next("sh");
-  await until(async () => assert.deepEqual(await list(read), ["Old bike"]));
-  await notifierPasses(await type(read));
-  restarted.child.kill("SIGKILL");
-  await restarted.status;
-  assert.equal(restarted.out, "");
+  const forward = `exec ${next("sh")}`;
+  const forwarded = (program, { position }) => printedUpTo(program, () => placeIn("alerts.state").position >= position);
+  const forwarder = terminal(forward);
+  await until(() => placeIn("alerts.state"));
+  const printed = await forwarded(forwarder, (await type(next("sh"))).at(-1));
+  const shown = next("text").split("\n");
+  assert.equal(printed.length, shown.length);
+  for (const [index, line] of shown.entries()) {
+    assert.match(printed[index], new RegExp(`^${line.replace(/[{}[\]]/g, "\\$&").replaceAll("…", ".*")}$`));
+  }
 
   const client = new Nearwatch(URL_OF_GATEWAY);
   const place = { lat: 52.52, lon: 13.4 };
-  const search = (owner, keyword) => client.subscribe({ ...place, keywords: [keyword], k: 1, owner });
+  const search = (owner, keyword) => client.subscribe({ ...place, keywords: [keyword], k: 5, owner, existing: true });
 
-  await t.test("a listing from while the notifier was down alerts once, though two searches find it", async () => {
+  await t.test("a listing from while forward was down alerts, and the client hears the same", async (reading) => {
+    const receipt = await client.put({ ...place, id: "3", text: "Blue bike", attributes: { price: 5 } });
+    const heard = await new Promise((onAlerts, reject) => {
+      const alerts = client.alerts({ onAlerts }, { after: receipt.position - 1 });
+      alerts.done.catch(reject);
+      reading.after(alerts.close);
+    });
+    assert.equal(heard.post.text, "Blue bike");
+    const lines = await forwarded(terminal(forward), receipt);
+    assert.deepEqual(lines.map(JSON.parse), [heard]);
+  });
+
+  const deleteAccount = next("sh");
+  next("js");
+
+  await t.test("the notifier tells of what enters a list, and goes on from its place", async () => {
     await search("ann", "blue");
-    const receipt = await client.put({ ...place, id: "105", text: "Blue bike", attributes: { price: 5 } });
-    const resumed = terminal(notify);
-    await notifierPasses([receipt]);
-    resumed.child.kill();
-    await resumed.status;
-    assert.equal(resumed.out, "ann: Blue bike, new at 5\n");
+    for (const id of ["4", "5"]) {
+      const notifier = terminal("exec node notifier.mjs");
+      const { position } = await client.put({ ...place, id, text: `Blue lamp ${id}` });
+      const lines = await printedUpTo(notifier, () => placeIn("state.json").after >= position);
+      assert.deepEqual(lines, [`ann: Blue lamp ${id}`]);
+    }
   });
 
   const bobs = (await Promise.all(Array.from({ length: 250 }, () => search("bob & co", "sofa")))).map(({ id }) => id);
@@ -102,7 +109,7 @@ test("the walk-through for a listings site", async (t) => {
       for await (const { id } of client.subscriptions({ limit: 100 })) ids.push(id);
       return ids;
     };
-    assert.deepEqual(await type(next("sh")), [{ subscriptions: [] }]);
+    await type(deleteAccount);
     assert.deepEqual((await everyone()).sort(), bobs.toSorted());
     for await (const { id } of client.subscriptions({ owner: "bob & co", limit: 100 })) await client.unsubscribe(id);
     assert.deepEqual(await everyone(), []);

@@ -22,6 +22,7 @@ import org.nearwatch.cli.cluster.NodeCommand;
 import org.nearwatch.cli.cluster.RecoverCommand;
 import org.nearwatch.cli.cluster.RestoreCommand;
 import org.nearwatch.cli.cluster.UpCommand;
+import org.nearwatch.cli.user.ForwardCommand;
 import org.nearwatch.cli.user.GiveUpCommand;
 import org.nearwatch.cli.user.OperatorCommand;
 import org.nearwatch.cli.user.StatusCommand;
@@ -62,6 +63,7 @@ public final class Main {
           WriteCommand.SubscribeCommand.class,
           WriteCommand.PostCommand.class,
           WatchCommand.class,
+          ForwardCommand.class,
           WithdrawCommand.class,
           SubscriptionsCommand.class,
           UnsubscribeCommand.class,
@@ -78,6 +80,9 @@ public final class Main {
 
   /** The option, also with a slip of the hand, and its value. */
   private static final Pattern TOKEN = Pattern.compile("(?i)-tok\\w*[=\\s]+(?:bearer\\s+)?(\\S+)");
+
+  /** A webhook's secret, which may be given where its file's name belongs. */
+  private static final Pattern SECRET = Pattern.compile("whsec_[A-Za-z0-9+/=]{16,}");
 
   private Main() {}
 
@@ -130,7 +135,11 @@ public final class Main {
     for (Matcher given = TOKEN.matcher(String.join(" ", args)); given.find(); ) {
       message = message.replaceAll(Pattern.quote(given.group(1)) + "\\s*'", "[token]'");
     }
-    return message;
+    return withoutSecrets(message);
+  }
+
+  private static String withoutSecrets(String message) {
+    return SECRET.matcher(message).replaceAll("[secret]");
   }
 
   /** A mistake of the user's or the machine's gets one line; a bug gets its stack trace. */
@@ -155,7 +164,10 @@ public final class Main {
     if (message == null) {
       failure.printStackTrace(command.getErr());
     } else {
-      ("nearwatch: " + message).lines().map(Typed::printable).forEach(command.getErr()::println);
+      ("nearwatch: " + withoutSecrets(message))
+          .lines()
+          .map(Typed::printable)
+          .forEach(command.getErr()::println);
     }
     return 1;
   }

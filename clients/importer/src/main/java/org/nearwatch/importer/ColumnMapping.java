@@ -289,8 +289,8 @@ final class ColumnMapping {
       throw new Refusal(
           line,
           ("keywords and %s make this a saved search, and posting it would publish its location for"
-               + " good; use `nearwatch subscribe`, or if these are posts, add --column"
-               + " keywords=%s")
+                  + " good; use `nearwatch subscribe`, or if these are posts, add --column"
+                  + " keywords=%s")
               .formatted(alerts ? "alert" : "k", names.get(sources("keywords", names).getFirst())));
     }
   }

@@ -1,0 +1,157 @@
+package org.nearwatch.cli.forward;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+
+/**
+ * Posts events until they get a 2xx. Its notes quote neither the URL nor an answer's body, since
+ * either may hold a secret. For one thread.
+ */
+public final class Webhook implements Recipient {
+  private static final long FIRST_PAUSE_MILLIS = 250;
+  private static final long LONGEST_PAUSE_MILLIS = 30_000;
+
+  /** A status of 0 is no answer. */
+  private record Outcome(int status, String words) {}
+
+  private final HttpClient http =
+      HttpClient.newBuilder()
+          .version(HttpClient.Version.HTTP_1_1)
+          .followRedirects(HttpClient.Redirect.NEVER)
+          .build();
+  private final URI url;
+  private final WebhookSigner signer;
+  private final Duration timeout;
+  private final Consumer<String> notes;
+
+  /** Under nginx's default limit at first, and under any length that has been refused. */
+  private int mostBytes = 1_000_000;
+
+  public Webhook(String url, WebhookSigner signer, Duration timeout, Consumer<String> notes) {
+    this.url = parse(url.strip());
+    this.signer = signer;
+    this.timeout = timeout;
+    this.notes = notes;
+  }
+
+  private static URI parse(String text) {
+    String rule = "--webhook must be a URL such as https://example.com/alerts";
+    try {
+      URI url = new URI(text);
+      if (!text.matches("(?i)https?://.+") || url.getHost() == null || url.getPort() > 65_535) {
+        throw new IllegalArgumentException(rule);
+      } else if (url.getRawUserInfo() != null) {
+        throw new IllegalArgumentException(
+            rule + ", with no user or password; the signature shows who is calling");
+      }
+      return url;
+    } catch (URISyntaxException e) {
+      throw new IllegalArgumentException(rule + ": " + e.getReason());
+    }
+  }
+
+  @Override
+  public void deliver(List<String> events) throws IOException, InterruptedException {
+    byte[] body = ("{\"events\":[" + String.join(",", events) + "]}").getBytes(UTF_8);
+    if (body.length > mostBytes && deliverHalves(Halves.of(events))) {
+      return;
+    }
+    String id = idOf(body);
+    long pauseMillis = FIRST_PAUSE_MILLIS;
+    Outcome outcome = post(id, body);
+    for (; outcome.status() / 100 != 2; outcome = post(id, body)) {
+      List<List<String>> halves = outcome.status() == 413 ? Halves.of(events) : List.of();
+      if (!halves.isEmpty()) {
+        mostBytes = body.length * 3 / 4;
+        notes.accept(
+            "the webhook "
+                + outcome.words()
+                + " to "
+                + body.length
+                + " bytes; sending less at a time");
+        deliverHalves(halves);
+        return;
+      }
+      // Forwarders that have failed together should not return together.
+      long millis = ThreadLocalRandom.current().nextLong(pauseMillis * 3 / 4, pauseMillis);
+      notes.accept(
+          String.format(
+              Locale.ROOT,
+              "the webhook %s; trying again in %.1f s",
+              outcome.words(),
+              millis / 1e3));
+      Thread.sleep(millis);
+      pauseMillis = Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS);
+    }
+    if (pauseMillis > FIRST_PAUSE_MILLIS) {
+      notes.accept("the webhook takes alerts again");
+    }
+  }
+
+  /** False if there are none. */
+  private boolean deliverHalves(List<List<String>> halves)
+      throws IOException, InterruptedException {
+    for (List<String> half : halves) {
+      deliver(half);
+    }
+    return !halves.isEmpty();
+  }
+
+  /** A restart forms other batches, and a receiver may drop any whose id it has seen. */
+  private static String idOf(byte[] body) {
+    try {
+      byte[] digest = MessageDigest.getInstance("SHA-256").digest(body);
+      return "msg_" + HexFormat.of().formatHex(digest, 0, 16);
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every Java platform has SHA-256", e);
+    }
+  }
+
+  private Outcome post(String id, byte[] body) throws InterruptedException {
+    long now = Instant.now().getEpochSecond();
+    HttpRequest request =
+        HttpRequest.newBuilder(url)
+            .header("content-type", "application/json")
+            .header("webhook-id", id)
+            .header("webhook-timestamp", Long.toString(now))
+            .header("webhook-signature", signer.sign(id, now, body))
+            .POST(HttpRequest.BodyPublishers.ofByteArray(body))
+            .build();
+    // A request's own timeout would not cover the answer's body.
+    var answer = http.sendAsync(request, HttpResponse.BodyHandlers.discarding());
+    try {
+      int status = answer.get(timeout.toMillis(), TimeUnit.MILLISECONDS).statusCode();
+      String hint = status / 100 == 3 ? ", a redirect, which is not followed" : "";
+      return new Outcome(status, "answered " + status + hint);
+    } catch (TimeoutException _) {
+      return new Outcome(0, "did not answer within " + timeout.toSeconds() + " s");
+    } catch (ExecutionException e) {
+      return new Outcome(
+          0,
+          e.getCause() instanceof ConnectException
+              ? "cannot be reached at " + url.getRawAuthority()
+              : "gave no answer: " + e.getCause());
+    } finally {
+      answer.cancel(true);
+    }
+  }
+}
