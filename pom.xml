@@ -37,6 +37,7 @@
     <module>roles/gateway</module>
     <module>clients/java</module>
     <module>clients/importer</module>
+    <module>clients/values</module>
     <module>clients/kafka</module>
     <module>clients/web</module>
     <module>cli</module>

@@ -656,6 +656,8 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-kafka-grown-topic](bug-kafka-grown-topic.md): A replay of a topic that has got more partitions brings listings back.
 - [bug-kafka-map-keys](bug-kafka-map-keys.md): The sink mangled a map's keys, and numbers in text.
 - [bug-kafka-merged-topics](bug-kafka-merged-topics.md): A rebalance during an outage skipped records of merged topics.
+- [bug-kafka-misreads-database-rows](bug-kafka-misreads-database-rows.md): The sink kept deleted rows live, and took prices for text.
+- [bug-kafka-reads-on-after-restore](bug-kafka-reads-on-after-restore.md): After a restore the sink read on from its offsets, so sold listings stayed live.
 - [bug-kafka-old-connector](bug-kafka-old-connector.md): A replaced Kafka connector wrote over its successor.
 - [bug-kafka-ungrown-topic-refused](bug-kafka-ungrown-topic-refused.md): The sink refused topics that had never grown.
 - [bug-kafka-wide-poll](bug-kafka-wide-poll.md): A poll of over 200 partitions stopped the sink.

@@ -18,8 +18,13 @@
   <dependencies>
     <dependency>
       <groupId>org.nearwatch</groupId>
-      <artifactId>nearwatch-client</artifactId>
+      <artifactId>nearwatch-values</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+      <scope>provided</scope>
     </dependency>
     <dependency>
       <groupId>org.apache.kafka</groupId>

@@ -58,6 +58,10 @@
       <useStrictFiltering>true</useStrictFiltering>
       <includes>
         <include>org.nearwatch:nearwatch-kafka</include>
+        <include>org.nearwatch:nearwatch-values</include>
+        <include>org.apache.commons:commons-csv</include>
+        <include>commons-io:commons-io</include>
+        <include>commons-codec:commons-codec</include>
         <include>org.nearwatch:nearwatch-client</include>
         <include>com.fasterxml.jackson.core:*</include>
       </includes>

@@ -42,7 +42,8 @@ class ArchitectureTest {
     "words, core",
     "workload, ''",
     "client, ''",
-    "kafka, client",
+    "values, client",
+    "kafka, client values",
     "runtime, core",
     "feed, core",
     "engine, core",
@@ -60,7 +61,7 @@ class ArchitectureTest {
     "planner, core engine feed placement",
     "matcher, core engine feed routing delivery changes placement replica storage",
     "gateway, core words feed delivery changes alerts storage",
-    "importer, client core feed gateway runtime words",
+    "importer, client values core feed gateway runtime words",
     "bench, workload cli",
   })
   void aModuleUsesOnlyThoseBelowIt(String module, String allowed) {

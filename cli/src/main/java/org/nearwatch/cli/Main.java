@@ -34,7 +34,7 @@ import org.nearwatch.cli.user.WriteCommand;
 import org.nearwatch.client.NearwatchException;
 import org.nearwatch.core.cluster.NameClaim;
 import org.nearwatch.core.wire.Format;
-import org.nearwatch.importer.Typed;
+import org.nearwatch.values.Typed;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;

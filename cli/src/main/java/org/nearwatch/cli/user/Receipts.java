@@ -8,7 +8,7 @@ import java.util.function.Function;
 import org.nearwatch.client.NearwatchException;
 import org.nearwatch.client.Receipt;
 import org.nearwatch.importer.Outcomes;
-import org.nearwatch.importer.Typed;
+import org.nearwatch.values.Typed;
 import picocli.CommandLine;
 
 /** Sends one write for each id on a command line, and says what became of each. */

@@ -10,7 +10,7 @@ import org.nearwatch.client.Json;
 import org.nearwatch.client.Nearwatch;
 import org.nearwatch.client.Subscription;
 import org.nearwatch.client.SubscriptionPage;
-import org.nearwatch.importer.Typed;
+import org.nearwatch.values.Typed;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;

@@ -10,7 +10,7 @@ import java.util.function.Function;
 import org.nearwatch.client.Nearwatch;
 import org.nearwatch.client.NearwatchException;
 import org.nearwatch.core.cluster.Roster;
-import org.nearwatch.importer.Typed;
+import org.nearwatch.values.Typed;
 import picocli.CommandLine.Option;
 
 /** Waits for a state of {@code /v1/cluster}, and says what it is waiting for. */

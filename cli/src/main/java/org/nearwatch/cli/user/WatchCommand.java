@@ -16,7 +16,7 @@ import org.nearwatch.client.NearwatchException;
 import org.nearwatch.client.Result;
 import org.nearwatch.client.Watch;
 import org.nearwatch.client.WatchListener;
-import org.nearwatch.importer.Typed;
+import org.nearwatch.values.Typed;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;

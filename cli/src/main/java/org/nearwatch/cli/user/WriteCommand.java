@@ -18,9 +18,10 @@ import org.nearwatch.client.Receipt;
 import org.nearwatch.importer.Destination;
 import org.nearwatch.importer.Import;
 import org.nearwatch.importer.ImportOptions;
+import org.nearwatch.importer.Keywords;
 import org.nearwatch.importer.LoadOptions;
-import org.nearwatch.importer.Typed;
 import org.nearwatch.importer.WriteKind;
+import org.nearwatch.values.Typed;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -86,7 +87,7 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
   }
 
   static void putKeywords(ObjectNode fields, String name, List<String> typed) {
-    for (String keyword : Typed.keywords(String.join("\n", typed))) {
+    for (String keyword : Keywords.in(String.join("\n", typed))) {
       fields.withArrayProperty(name).add(keyword);
     }
   }

@@ -8,13 +8,16 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.nearwatch.client.Json;
+import org.nearwatch.values.AttributeColumns;
+import org.nearwatch.values.Cell;
+import org.nearwatch.values.Notation;
+import org.nearwatch.values.Typed;
 
 /** Decides which of a file's columns, or of an object's members, gives which field of a write. */
 final class ColumnMapping {
@@ -73,7 +76,9 @@ final class ColumnMapping {
     this.kind = kind;
     this.notation = notation;
     this.notes = notes;
-    attributes = new AttributeColumns(notation, words -> notes.println(Typed.printable(words)));
+    attributes =
+        new AttributeColumns(
+            notation, words -> notes.println(Typed.printable(words)), /* isWatched= */ true);
     for (String choice : choices) {
       String[] sides = choice.split("=", 2);
       if (sides.length < 2 || !kind.fields().contains(sides[0])) {
@@ -96,8 +101,10 @@ final class ColumnMapping {
 
   /** The value of an id, a key or an owner. */
   String idOf(String name, Cell cell) {
-    return notation.idOf(
-        name, cell.type() == Cell.Type.TABLE ? Typed.trim(cell.text()) : cell.single(name));
+    return Ids.idOf(
+        notation,
+        name,
+        cell.type() == Cell.Type.TABLE ? Typed.trim(cell.text()) : cell.single(name));
   }
 
   /** The id and the expiry of a row that is bad in any way, as far as they can be read. */
@@ -370,6 +377,6 @@ final class ColumnMapping {
   }
 
   static String plain(String name) {
-    return Typed.trim(name).toLowerCase(Locale.ROOT);
+    return Typed.name(name);
   }
 }

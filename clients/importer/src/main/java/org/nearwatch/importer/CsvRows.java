@@ -15,6 +15,9 @@ import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.importer.Header.Line;
+import org.nearwatch.values.Cell;
+import org.nearwatch.values.Missing;
+import org.nearwatch.values.Typed;
 
 /**
  * One pass over a table, or several tables in a row.

@@ -5,6 +5,8 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import org.nearwatch.values.AttributeColumns;
+import org.nearwatch.values.Notation;
 
 /**
  * Tells the areas 72.50 and 72.5, which are the same, from the versions 1.10 and 1.1. Only the user

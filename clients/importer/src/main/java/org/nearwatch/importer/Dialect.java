@@ -10,6 +10,7 @@ import org.apache.commons.csv.CSVRecord;
 import org.apache.commons.csv.QuoteMode;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.importer.Header.Line;
+import org.nearwatch.values.Cell;
 
 /**
  * How one pass reads a table's quotes, backslashes and null marks. It notices what could be read

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.nearwatch.importer.Header.Line;
+import org.nearwatch.values.Typed;
 
 /** A line that gives the number of a table's rows, and the next table's titles below it. */
 final class Footer {

@@ -7,7 +7,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.nearwatch.importer.JsonSyntax.Members;
+import org.nearwatch.values.Cell;
+import org.nearwatch.values.JsonSyntax;
+import org.nearwatch.values.JsonSyntax.Members;
+import org.nearwatch.values.Typed;
 
 /** GeoJSON's features as rows: the point is the location, and the properties are the columns. */
 final class GeoJson {

@@ -10,6 +10,7 @@ import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.values.Typed;
 
 /**
  * A table's first record that names a latitude and a longitude column. It also shows which

@@ -9,6 +9,9 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.gateway.Problem;
 import org.nearwatch.gateway.json.WriteParser;
+import org.nearwatch.values.Missing;
+import org.nearwatch.values.Notation;
+import org.nearwatch.values.Typed;
 
 /** Knows what spreadsheets, data frames and failed lookups leave in place of an id. */
 final class Ids {
@@ -37,6 +40,16 @@ final class Ids {
     } catch (Problem _) {
       return false;
     }
+  }
+
+  /** An id, a key or an owner, unless the text seems to stand in the place of one. */
+  static String idOf(Notation notation, String name, String text) {
+    String meaning = notation.ids == null ? otherMeaningOf(text) : null;
+    if (meaning != null) {
+      throw new IllegalArgumentException(
+          "%s is \"%s\", which looks like %s; %s".formatted(name, text, meaning, CURE));
+    }
+    return text;
   }
 
   /** What the text seems to be, or null if it may well be an id. */

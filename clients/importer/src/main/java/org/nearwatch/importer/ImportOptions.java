@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.values.Notation;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 

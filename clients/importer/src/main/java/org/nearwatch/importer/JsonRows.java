@@ -15,9 +15,12 @@ import java.util.regex.Pattern;
 import org.apache.commons.io.input.BoundedReader;
 import org.apache.commons.io.input.CloseShieldReader;
 import org.jspecify.annotations.Nullable;
-import org.nearwatch.importer.JsonSyntax.Members;
 import org.nearwatch.importer.Rows.Row;
 import org.nearwatch.importer.Rows.Sink;
+import org.nearwatch.values.Cell;
+import org.nearwatch.values.JsonSyntax;
+import org.nearwatch.values.JsonSyntax.Members;
+import org.nearwatch.values.Typed;
 
 /** Objects or GeoJSON features: one a line, spread over lines, in an array or in a collection. */
 final class JsonRows {

@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.nearwatch.importer.JsonSyntax.Members;
+import org.nearwatch.values.Cell;
+import org.nearwatch.values.JsonSyntax;
+import org.nearwatch.values.JsonSyntax.Members;
 
 /** Makes columns of the values that stand inside an object's members. */
 final class Nested {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.client.Json;
 import org.nearwatch.client.NearwatchException;
 import org.nearwatch.client.Receipt;
+import org.nearwatch.values.Typed;
 
 /**
  * Reports what became of a file's rows, in the order that they were added, with progress and a

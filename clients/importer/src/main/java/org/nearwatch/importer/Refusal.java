@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
 import java.util.List;
+import org.nearwatch.values.Typed;
 
 /** Why a whole file cannot be imported. Each line of the message is one cause. */
 final class Refusal extends IOException {

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.client.Receipt;
+import org.nearwatch.values.Typed;
 
 /**
  * Makes the live posts equal an export. Once its {@link LoadPlan} has no doubts, it puts each row

@@ -9,6 +9,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.nearwatch.client.Json;
+import org.nearwatch.values.Cell;
+import org.nearwatch.values.JsonSyntax;
+import org.nearwatch.values.ListCell;
+import org.nearwatch.values.Missing;
+import org.nearwatch.values.Typed;
 
 /**
  * Makes writes of the rows that have these columns, whatever the file's format.
@@ -197,7 +202,7 @@ record RowLayout(
     List<Cell> list =
         isNested ? JsonSyntax.elements(cell) : ListCell.elements(name, Typed.trim(cell.text()));
     if (list == null) {
-      List<String> keywords = Typed.keywords(cell.text());
+      List<String> keywords = Keywords.in(cell.text());
       if (keywords.stream().anyMatch(keyword -> keyword.contains(","))) {
         columns.note(
             "a comma inside a number, as in 2,5, stays in its keyword; to separate two keywords,"

@@ -119,7 +119,7 @@ class ExportsTest {
           3, 5                    / 3|5
           """)
   void aCommaPartsKeywordsButNotANumber(String typed, String keywords) {
-    assertThat(String.join("|", Typed.keywords(typed))).isEqualTo(keywords);
+    assertThat(String.join("|", Keywords.in(typed))).isEqualTo(keywords);
   }
 
   @Test

@@ -40,6 +40,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.client.Json;
 import org.nearwatch.client.Nearwatch;
 import org.nearwatch.testkit.StandInGateway;
+import org.nearwatch.values.Notation;
 
 /** Imports against a stand-in gateway that knows a repeat by its id. */
 class FileImportTest {

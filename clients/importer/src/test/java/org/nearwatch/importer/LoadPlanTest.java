@@ -22,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nearwatch.values.Notation;
 
 /** A nightly load withdraws what was sold, and nothing else. An apostrophe is a double quote. */
 class LoadPlanTest {

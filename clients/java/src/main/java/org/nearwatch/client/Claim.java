@@ -26,6 +26,11 @@ public final class Claim {
     fence = Claiming.fence(source, epoch);
   }
 
+  /** Always true, since claiming fails where the cluster cannot fence. */
+  public boolean isEnforced() {
+    return true;
+  }
+
   /** Its position in the feed. */
   public long epoch() {
     return epoch;

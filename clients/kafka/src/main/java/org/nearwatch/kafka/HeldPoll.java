@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -33,7 +34,12 @@ final class HeldPoll {
   /** The offsets of the tombstones that were written ahead of their turn. */
   private final Map<Id, Long> early = new HashMap<>();
 
+  private final Function<SinkRecord, String> ids;
   private boolean isHolding;
+
+  HeldPoll(Function<SinkRecord, String> ids) {
+    this.ids = ids;
+  }
 
   boolean isHolding() {
     return isHolding;
@@ -98,8 +104,8 @@ final class HeldPoll {
     early.merge(idOf(tombstone), tombstone.originalKafkaOffset(), Math::max);
   }
 
-  private static Id idOf(SinkRecord record) {
-    return new Id(partitionOf(record), PostMapping.idOf(record.key()));
+  private Id idOf(SinkRecord record) {
+    return new Id(partitionOf(record), ids.apply(record));
   }
 
   void passOver(List<SinkRecord> poll) {

@@ -48,7 +48,7 @@ public final class NearwatchSinkTask extends SinkTask {
   private final Duration patience;
   private final Duration betweenLooks;
   private final FailedPoll poll = new FailedPoll();
-  private final HeldPoll held = new HeldPoll();
+  private final HeldPoll held = new HeldPoll(this::idOf);
   private @Nullable PartitionCounts counts;
   private long refusedNanos;
   private @Nullable PartitionOwnership ownership;
@@ -151,6 +151,10 @@ public final class NearwatchSinkTask extends SinkTask {
     }
   }
 
+  private String idOf(SinkRecord record) {
+    return requireNonNull(fields).idOf(record.key());
+  }
+
   private void pollSoon() {
     context.timeout(ThreadLocalRandom.current().nextInt(MOST_PAUSE_MILLIS) + 1L);
   }
@@ -159,7 +163,8 @@ public final class NearwatchSinkTask extends SinkTask {
   private void readOn(List<SinkRecord> records) throws InterruptedException {
     boolean canReadOn = held.canReadOn();
     if (canReadOn) {
-      List<SinkRecord> tombstones = records.stream().filter(each -> each.value() == null).toList();
+      List<SinkRecord> tombstones =
+          records.stream().filter(each -> requireNonNull(fields).withdraws(each.value())).toList();
       List<SinkRecord> good = new ArrayList<>(tombstones);
       write(tombstones, List.of(), records, (bad, cause) -> good.remove(bad));
       good.forEach(held::wroteEarly);

@@ -70,8 +70,9 @@ record RecordBatchWriter(
     List<ObjectNode> posts = new ArrayList<>();
     for (SinkRecord record : replaced) {
       try {
-        if (record.value() != null) {
-          posts.add(fields.postOf(record.value()).put("id", PostMapping.idOf(record.key())));
+        ObjectNode post = fields.postOf(record.value()).orElse(null);
+        if (post != null) {
+          posts.add(post.put("id", fields.idOf(record.key())));
           mapped.add(record);
         }
       } catch (DataException e) {
@@ -85,7 +86,7 @@ record RecordBatchWriter(
     Map<String, Deque<SinkRecord>> byId = new LinkedHashMap<>();
     for (SinkRecord record : records) {
       try {
-        byId.computeIfAbsent(PostMapping.idOf(record.key()), id -> new ArrayDeque<>(1)).add(record);
+        byId.computeIfAbsent(fields.idOf(record.key()), id -> new ArrayDeque<>(1)).add(record);
       } catch (DataException e) {
         onBad.accept(record, e);
       }
@@ -106,12 +107,11 @@ record RecordBatchWriter(
     String key = UUID.nameUUIDFromBytes(place.getBytes(UTF_8)).toString();
     Claim claim = claimOf.apply(record);
     try {
+      ObjectNode post = fields.postOf(record.value()).orElse(null);
       return new Sent(
           id,
           records,
-          record.value() == null
-              ? claim.withdraw(id, key)
-              : claim.put(fields.postOf(record.value()).put("id", id).put("key", key)));
+          post == null ? claim.withdraw(id, key) : claim.put(post.put("id", id).put("key", key)));
     } catch (DataException e) {
       return new Sent(id, records, CompletableFuture.failedFuture(e));
     }

@@ -2,14 +2,20 @@ package org.nearwatch.kafka;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.DateTimeException;
 import java.time.Duration;
+import java.time.ZoneId;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Importance;
 import org.apache.kafka.common.config.ConfigException;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.client.Nearwatch;
+import org.nearwatch.values.Notation;
 
 /** The connector's own settings. */
 final class SinkSettings extends AbstractConfig {
@@ -23,6 +29,11 @@ final class SinkSettings extends AbstractConfig {
   private static final String TEXT = "fields.text";
   private static final String ATTRIBUTES = "fields.attributes";
   private static final String DATA = "fields.data";
+  private static final String DELETED = "fields.deleted";
+  private static final String ZONE = "values.zone";
+  private static final String DATES = "values.dates";
+  private static final String DECIMAL = "values.decimal";
+  private static final String IDS = "values.ids";
 
   SinkSettings(Map<String, String> given) {
     super(definition(), given);
@@ -108,7 +119,38 @@ final class SinkSettings extends AbstractConfig {
             ConfigDef.Type.LIST,
             "",
             Importance.MEDIUM,
-            "Fields that are only shown with a post.");
+            "Fields that are only shown with a post.")
+        .define(
+            DELETED,
+            ConfigDef.Type.LIST,
+            "",
+            Importance.MEDIUM,
+            "Flags or times that mark a row as deleted, besides __deleted.")
+        .define(
+            ZONE,
+            ConfigDef.Type.STRING,
+            "",
+            Importance.LOW,
+            "The time zone of expiries that name none.")
+        .define(
+            DATES,
+            ConfigDef.Type.STRING,
+            "",
+            Importance.LOW,
+            "How to read expiries that do not show it, such as dmy or seconds.")
+        .define(
+            DECIMAL,
+            ConfigDef.Type.STRING,
+            "",
+            Importance.LOW,
+            "The decimal mark of amounts in text: point or comma.")
+        .define(
+            IDS,
+            ConfigDef.Type.STRING,
+            "",
+            Importance.LOW,
+            "For keys that are JSON: json reads the id in them, and text takes them as they"
+                + " stand.");
   }
 
   /** No topic's name has a space. */
@@ -121,7 +163,30 @@ final class SinkSettings extends AbstractConfig {
   }
 
   PostMapping postFields() {
-    return new PostMapping(getList(TEXT), getList(ATTRIBUTES), getList(DATA));
+    var notation = new Notation();
+    notation.zone = parsed(ZONE, ZoneId::of);
+    notation.dates = choice(DATES, Notation.Dates.class);
+    notation.decimal = choice(DECIMAL, Notation.Decimal.class);
+
+    return new PostMapping(
+        getList(TEXT),
+        getList(ATTRIBUTES),
+        getList(DATA),
+        getList(DELETED),
+        choice(IDS, PostMapping.KeyForm.class),
+        notation);
+  }
+
+  private <E extends Enum<E>> @Nullable E choice(String name, Class<E> type) {
+    return parsed(name, text -> Enum.valueOf(type, text.toUpperCase(Locale.ROOT)));
+  }
+
+  private <T> @Nullable T parsed(String name, Function<String, T> parser) {
+    try {
+      return getString(name).isEmpty() ? null : parser.apply(getString(name));
+    } catch (DateTimeException | IllegalArgumentException e) {
+      throw new ConfigException(name, getString(name), e.getMessage());
+    }
   }
 
   Nearwatch connect(Duration patience) {

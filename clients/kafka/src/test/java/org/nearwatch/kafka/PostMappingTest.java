@@ -17,11 +17,173 @@ import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaBuilder;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.data.Timestamp;
+import org.apache.kafka.connect.errors.DataException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PostMappingTest {
-  private final PostMapping fields =
-      new PostMapping(List.of("title", "body"), List.of("price", "brand"), List.of("url"));
+  private static final String DAY =
+      "{'schema':{'fields':[{'field':'expires_at','name':'%s'}]},'payload':{'expires_at':%d}}";
+
+  private PostMapping fields = mapping();
+
+  private static PostMapping mapping(String... pairs) {
+    Map<String, String> settings =
+        new LinkedHashMap<>(
+            Map.of(
+                "nearwatch.urls",
+                "http://localhost",
+                "nearwatch.check.isolation",
+                "false",
+                "fields.text",
+                "title,body",
+                "fields.attributes",
+                "price,brand",
+                "fields.data",
+                "url"));
+    for (int i = 0; i < pairs.length; i += 2) {
+      settings.put(pairs[i], pairs[i + 1]);
+    }
+    return new SinkSettings(settings).postFields();
+  }
+
+  private Object postOf(Object value) {
+    return fields.postOf(value).orElseThrow();
+  }
+
+  private String read(String json) {
+    return fields
+        .postOf(json.replace('\'', '"'))
+        .map(post -> post.toString().replace('"', '\''))
+        .orElse("withdrawn");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'title':'Cot','__deleted':'true'}",
+        "{'__deleted':true,'price':'HzY='}",
+        "{'__op':'d'}",
+        "{'IS_DELETED':1}",
+        "{'deleted_at':'2030-01-01 10:00:00'}",
+        "{'op':'d','before':{'title':'Cot'},'after':null}",
+        "{'op':'u','after':{'deleted':true}}",
+        "{'schema':{},'payload':{'op':'d','before':null}}",
+        "{'table':'ads','type':'delete','data':{}}"
+      })
+  void aDeletedRowLeaves(String value) {
+    fields = mapping("fields.deleted", "deleted,is_deleted,deleted_at");
+    assertThat(read(value)).isEqualTo("withdrawn");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'Title':'Cot','PRICE':79.90,'__deleted':'false','deleted_at':null,'other':'__debezium_unavailable_value'}",
+        "{'op':'u','before':{'title':'Bed'},'after':{'title':'Cot','price':79.90}}",
+        "{'table':'ads','type':'insert','data':{'title':'Cot','price':79.90}}",
+        "{'schema':{'fields':[{'field':'after','fields':[{'field':'price','name':'org.apache.kafka.connect.data.Decimal','parameters':{'scale':'2'}}]}]},'payload':{'op':'c','after':{'title':'Cot','price':'HzY='}}}",
+        "{'schema':{'fields':[{'field':'price','name':'io.debezium.data.VariableScaleDecimal'}]},'payload':{'title':'Cot','price':{'scale':2,'value':'HzY='}}}"
+      })
+  void aChangedRowIsItsPost(String value) {
+    assertThat(read(value)).isEqualTo("{'text':'Cot','attributes':{'price':79.90}}");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "{'body':'__debezium_unavailable_value'}|body was unavailable",
+        "{'keywords':['__debezium_unavailable_value']}|keywords was unavailable",
+        "{'price':'HzY='}|price:number",
+        "{'price':'AYag'}|price:number",
+        "{'price':'79.90'}|price:number",
+        "{'brand':'HzY='}|brand:text",
+        "{'price':{'scale':2,'value':'HzY='}}|price is an object",
+        "{'__deleted':'maybe'}|true or false",
+        "{'op':'t','after':null}|no change of one row",
+        "{'expires_at':47297}|values.dates=seconds",
+        "{'expires_at':'2099-06-30'}|values.zone=UTC"
+      })
+  void aDoubtfulValueIsRefused(String value, String cause) {
+    assertThatThrownBy(() -> read(value))
+        .isInstanceOf(DataException.class)
+        .hasMessageContaining(cause);
+  }
+
+  @Test
+  void theSettingsSayWhatAValueLeavesOpen() {
+    fields = mapping("fields.attributes", "price:number", "values.zone", "Europe/Berlin");
+    assertThat(read("{'lat':'1.5','price':'79.90'}"))
+        .isEqualTo("{'lat':1.5,'attributes':{'price':79.90}}");
+    assertThatThrownBy(() -> read("{'price':'HzY='}")).hasMessageContaining("one amount");
+    String lastDay = "{'expires_at':'2030-01-01T23:59:59+01:00'}";
+    assertThat(read(DAY.formatted("io.debezium.time.Date", 21915))).isEqualTo(lastDay);
+    assertThat(read(DAY.formatted("io.debezium.time.MicroTimestamp", 1893542399000000L)))
+        .isEqualTo(lastDay);
+    Schema row =
+        SchemaBuilder.struct()
+            .field("expires_at", org.apache.kafka.connect.data.Date.SCHEMA)
+            .build();
+    assertThat(
+            postOf(
+                new Struct(row)
+                    .put("expires_at", Date.from(Instant.parse("2030-01-01T00:00:00Z")))))
+        .hasToString(lastDay.replace('\'', '"'));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'deleted':true}",
+        "{'_deleted':true}",
+        "{'IS_DELETED':1}",
+        "{'deleted_at':'2030-01-01 10:00:00'}"
+      })
+  void aSitesOwnMarkWithdrawsNothingUnasked(String value) {
+    assertThatThrownBy(() -> read(value))
+        .isInstanceOf(DataException.class)
+        .hasMessageContaining("fields.deleted");
+    assertThat(fields.withdraws(value.replace('\'', '"'))).isFalse();
+    assertThat(read("{'__deleted':'true'}")).isEqualTo("withdrawn");
+    fields = mapping("fields.deleted", "__deleted");
+    assertThat(read(value)).isEqualTo("{}");
+  }
+
+  @Test
+  void anExpiryInAnotherCaseThanThePlaceIsRefused() {
+    assertThatThrownBy(() -> read("{'lat':1,'EXPIRES_AT':'2030-01-01T00:00:00Z'}"))
+        .hasMessageContaining("another case");
+    assertThat(read("{'LAT':1,'EXPIRES_AT':'2030-01-01T00:00:00Z'}"))
+        .isEqualTo("{'lat':1,'expires_at':'2030-01-01T00:00:00Z'}");
+  }
+
+  @Test
+  void aKeyKeepsItsDigitsWhateverTheyCount() {
+    Schema row =
+        SchemaBuilder.struct()
+            .field("id", SchemaBuilder.int32().name("io.debezium.time.Date").build())
+            .build();
+    assertThat(fields.idOf(new Struct(row).put("id", 21915))).isEqualTo("21915");
+  }
+
+  @Test
+  void aKeyThatIsJsonIsReadOnlyAsTheSettingSays() {
+    assertThatThrownBy(() -> fields.idOf("{\"id\":7}"))
+        .isInstanceOf(DataException.class)
+        .hasMessageContaining("values.ids=json");
+    fields = mapping("values.ids", "json");
+    assertThat(
+            Stream.of("{\"id\":7}", "\"7\"", "{\"schema\":{},\"payload\":{\"id\":7}}")
+                .map(fields::idOf))
+        .containsOnly("7");
+    assertThat(fields.idOf("{0f-1a}")).isEqualTo("{0f-1a}");
+    assertThatThrownBy(() -> fields.idOf("Struct{id=7}")).hasMessageContaining("printed");
+    assertThat(mapping("values.ids", "text").idOf("{\"id\":7}")).isEqualTo("{\"id\":7}");
+  }
 
   @Test
   void everyConvertersValueGivesTheSamePostWithoutTheFieldsThatNobodyNamed() {
@@ -50,7 +212,7 @@ class PostMappingTest {
             .put("price", new BigDecimal("79.90"))
             .put("url", "/7");
 
-    assertThat(Stream.of(json, json.getBytes(UTF_8), row).map(fields::postOf))
+    assertThat(Stream.of(json, json.getBytes(UTF_8), row).map(this::postOf))
         .extracting(post -> post.toString().replace('"', '\''))
         .containsOnly(
             "{'lat':1.5,'lon':2.5,'expires_at':'2030-01-01T00:00:00Z','text':'Desk\\nPine',"
@@ -59,34 +221,34 @@ class PostMappingTest {
 
   @Test
   void aKeyIsATextANumberOrARowOfOne() {
-    assertThat(Stream.of("71", 71L, "71".getBytes(UTF_8), Map.of("id", 71)).map(PostMapping::idOf))
+    assertThat(Stream.of("71", 71L, "71".getBytes(UTF_8), Map.of("id", 71)).map(fields::idOf))
         .containsOnly("71");
-    assertThatThrownBy(() -> PostMapping.idOf(null)).hasMessageEndingWith("got null");
-    assertThatThrownBy(() -> PostMapping.idOf(Map.of("shop", 1, "id", 2)))
+    assertThatThrownBy(() -> fields.idOf(null)).hasMessageEndingWith("got null");
+    assertThatThrownBy(() -> fields.idOf(Map.of("shop", 1, "id", 2)))
         .hasMessageStartingWith("the key must");
-    assertThatThrownBy(() -> PostMapping.idOf(new byte[] {-1})).hasMessageContaining("not UTF-8");
+    assertThatThrownBy(() -> fields.idOf(new byte[] {-1})).hasMessageContaining("not UTF-8");
   }
 
   @Test
   void aDecimalKeyIsTakenIfItIsWhole() {
     Schema row = SchemaBuilder.struct().field("id", Decimal.schema(2)).build();
-    assertThat(PostMapping.idOf(new Struct(row).put("id", new BigDecimal("700.00"))))
-        .isEqualTo(PostMapping.idOf(new BigDecimal("7E+2")))
+    assertThat(fields.idOf(new Struct(row).put("id", new BigDecimal("700.00"))))
+        .isEqualTo(fields.idOf(new BigDecimal("7E+2")))
         .isEqualTo("700");
-    assertThatThrownBy(() -> PostMapping.idOf(new BigDecimal("7.5"))).hasMessageEndingWith("7.5");
+    assertThatThrownBy(() -> fields.idOf(new BigDecimal("7.5"))).hasMessageEndingWith("7.5");
   }
 
   @Test
   void aBinaryKeyThatWasReadAsTextIsRefused() {
     for (long number : new long[] {1, 200, -1}) {
       String key = new String(ByteBuffer.allocate(8).putLong(number).array(), UTF_8);
-      assertThatThrownBy(() -> PostMapping.idOf(key)).hasMessageContaining("key.converter");
+      assertThatThrownBy(() -> fields.idOf(key)).hasMessageContaining("key.converter");
     }
   }
 
   @Test
   void aFloatKeepsItsDigitsWhereverItStands() {
-    assertThat(fields.postOf(Map.of("title", 0.1f, "price", 49.99f, "url", List.of(9.99f))))
+    assertThat(postOf(Map.of("title", 0.1f, "price", 49.99f, "url", List.of(9.99f))))
         .hasToString(
             "{'text':'0.1','attributes':{'price':49.99},'data':{'url':[9.99]}}".replace('\'', '"'));
   }
@@ -97,20 +259,20 @@ class PostMappingTest {
     map.put(Date.from(Instant.parse("2030-01-01T00:00:00.123Z")), 1);
     map.put(new byte[] {0, 1}, 2);
     assertThat(
-            fields.postOf(
+            postOf(
                 Map.of(
                     "title", new BigDecimal("5E+3"), "body", new BigDecimal("1E-7"), "data", map)))
         .hasToString(
             "{'data':{'2030-01-01T00:00:00.123Z':1,'AAE=':2},'text':'5000\\n0.0000001'}"
                 .replace('\'', '"'));
     map.put(new byte[] {0, 1}, 3);
-    assertThatThrownBy(() -> fields.postOf(Map.of("data", map))).hasMessageContaining("two keys");
+    assertThatThrownBy(() -> postOf(Map.of("data", map))).hasMessageContaining("two keys");
   }
 
   @Test
   void aSettingMayNameThePostsOwnDataAndAttributes() {
-    var own = new PostMapping(List.of(), List.of("attributes", "n"), List.of("data", "attributes"));
-    assertThat(own.postOf(Map.of("data", Map.of("a", 1), "attributes", Map.of("b", 2), "n", 3)))
+    fields = mapping("fields.attributes", "attributes,n", "fields.data", "data,attributes");
+    assertThat(postOf(Map.of("data", Map.of("a", 1), "attributes", Map.of("b", 2), "n", 3)))
         .hasToString(
             "{'attributes':{'b':2,'n':3},'data':{'a':1,'attributes':{'b':2}}}".replace('\'', '"'));
   }
@@ -118,12 +280,12 @@ class PostMappingTest {
   @Test
   void aValueThatIsNoPostNamesItsFault() {
     assertThatThrownBy(() -> fields.postOf("{")).hasMessageContaining("not JSON");
-    assertThatThrownBy(() -> fields.postOf(Map.of("title", new byte[1])))
+    assertThatThrownBy(() -> postOf(Map.of("title", new byte[1])))
         .hasMessageStartingWith("title must");
     assertThatThrownBy(() -> fields.postOf("null")).hasMessageContaining("must be an object");
-    assertThatThrownBy(() -> fields.postOf(Map.of("title", List.of())))
+    assertThatThrownBy(() -> postOf(Map.of("title", List.of())))
         .hasMessageStartingWith("title must");
-    assertThatThrownBy(() -> fields.postOf(Map.of("data", 1, "url", "/7")))
+    assertThatThrownBy(() -> postOf(Map.of("data", 1, "url", "/7")))
         .hasMessageStartingWith("data must");
   }
 }

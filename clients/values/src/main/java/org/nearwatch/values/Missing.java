@@ -1,9 +1,9 @@
-package org.nearwatch.importer;
+package org.nearwatch.values;
 
 import java.util.regex.Pattern;
 
 /** What programs and people write where they have no value. */
-final class Missing {
+public final class Missing {
   private static final Pattern MARK =
       Pattern.compile(
           "(?i)#?n/?a|n\\.a\\.|<na>|na[nt]|null|\\(null\\)|nil|<nil>|none|undefined|unknown|missing"
@@ -17,12 +17,12 @@ final class Missing {
   private Missing() {}
 
   /** Where a number, a time or an id belongs, such a text can only say that there is none. */
-  static boolean isMark(String text) {
+  public static boolean isMark(String text) {
     return MARK.matcher(text).matches();
   }
 
   /** There should have been a value, but its program failed to compute it. */
-  static boolean isError(String text) {
+  public static boolean isError(String text) {
     return ERROR.matcher(text).matches();
   }
 }

@@ -1,4 +1,4 @@
-package org.nearwatch.importer;
+package org.nearwatch.values;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
@@ -14,7 +14,7 @@ import org.apache.commons.csv.QuoteMode;
 import org.jspecify.annotations.Nullable;
 
 /** A list that a program has written into one text. */
-final class ListCell {
+public final class ListCell {
   /** JSON's and Python's lists, Python's sets and tuples, and R's vectors. */
   private static final Pattern OF_STRINGS =
       Pattern.compile("(?s)\\[\\s*+[\"'].*]|\\{'.*'}|c?\\([\"'].*[\"'],?\\)");
@@ -33,7 +33,7 @@ final class ListCell {
 
   private ListCell() {}
 
-  static boolean isList(String text) {
+  public static boolean isList(String text) {
     return OF_STRINGS.matcher(text).matches() || OF_WORDS.matcher(text).matches();
   }
 
@@ -42,7 +42,7 @@ final class ListCell {
    *
    * @throws IllegalArgumentException if it looks like a list, and cannot be read as one
    */
-  static @Nullable List<Cell> elements(String name, String text) {
+  public static @Nullable List<Cell> elements(String name, String text) {
     if (!isList(text)) {
       return null;
     }

@@ -1,4 +1,4 @@
-package org.nearwatch.importer;
+package org.nearwatch.values;
 
 import static java.util.Objects.requireNonNull;
 
@@ -20,7 +20,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.nearwatch.importer.JsonSyntax.Members;
+import org.nearwatch.values.JsonSyntax.Members;
 
 /**
  * Makes a post's attributes of its columns. JSON's values keep their types; a table has none.
@@ -28,7 +28,7 @@ import org.nearwatch.importer.JsonSyntax.Members;
  * <p>A value that filters would miss is never converted unasked, since that would edit every stored
  * post. Its row is rejected until the user gives the column a type.
  */
-final class AttributeColumns {
+public final class AttributeColumns {
   /** As it follows a column's name and a colon. */
   private enum Type {
     TEXT,
@@ -62,6 +62,10 @@ final class AttributeColumns {
               + "|(?:.*[ _.-])?(?:cost|amount|rent|salary|miete|pris|cena))"
               + "(?:[ _.-]?(?:amount|value|cents|net|gross|usd|eur|gbp|\\p{Sc}|\\(.*\\)))?");
 
+  /** As a change feed writes a decimal: with its digits, or with its bytes in Base64. */
+  private static final Pattern DECIMAL_AS_TEXT =
+      Pattern.compile("-?\\d++\\.\\d++|(?:[\\w+/]{4}){0,3}[\\w+/]{2}[\\w+/=]=");
+
   /** Whoever filters on these expects a number, a truth value, or one of several values. */
   private static final Pattern SEEMS_OTHER =
       Pattern.compile("(?is).*[\\d,;|].*|[tfyn]|yes|no|true|false|wahr|falsch|vrai|faux");
@@ -73,20 +77,24 @@ final class AttributeColumns {
   private final Notation notation;
   private final Consumer<String> notes;
 
-  AttributeColumns(Notation notation, Consumer<String> notes) {
+  private final boolean isWatched;
+
+  /** Unless somebody reads the notes as the rows go by, a text that may be a number is refused. */
+  public AttributeColumns(Notation notation, Consumer<String> notes, boolean isWatched) {
+    this.isWatched = isWatched;
     this.notation = notation;
     this.notes = notes;
   }
 
   /** Whether digits under this name are an amount, and never a code or a version. */
-  static boolean isPrice(String name) {
+  public static boolean isPrice(String name) {
     return PRICE.matcher(name).matches();
   }
 
   /**
    * Takes {@code NAME}, {@code NAME:TYPE} or {@code NAME:number(UNIT|UNIT)}, and returns the name.
    */
-  String choose(String typed) {
+  public String choose(String typed) {
     var chosen = new Attribute(typed, null, List.of());
     for (Type type : Type.values()) {
       if (typed.endsWith(type.suffix)) {
@@ -104,20 +112,29 @@ final class AttributeColumns {
       }
       chosen = new Attribute(measure.group(1), Type.NUMBER, units);
     }
-    byColumn.put(ColumnMapping.plain(chosen.name()), chosen);
+    byColumn.put(Typed.name(chosen.name()), chosen);
     return chosen.name();
   }
 
   /** A chosen column gives one attribute, and a cell with an object gives its members. */
-  void add(ObjectNode attributes, String column, Cell cell) {
-    Attribute chosen = byColumn.get(ColumnMapping.plain(column));
+  public void add(ObjectNode attributes, String column, Cell cell) {
+    Attribute chosen = byColumn.get(Typed.name(column));
     String name = chosen == null ? column : chosen.name();
     String text = Typed.trim(cell.text());
     if (Missing.isError(text) && chosen != null && chosen.type() != Type.TEXT) {
       throw new IllegalArgumentException(
           "%s is \"%s\", an error of the program that made the file".formatted(name, text));
     }
-    switch (chosen == null ? Type.MEMBERS : chosen.type()) {
+    Type type = chosen == null ? Type.MEMBERS : chosen.type();
+    if (type == null) {
+      if (text.startsWith("{\"") || text.equals("{}")) {
+        addMembers(attributes, membersOfChosen(name, cell));
+      } else {
+        set(attributes, name, asItShows(name, cell));
+      }
+      return;
+    }
+    switch (type) {
       case MEMBERS -> addMembers(attributes, JsonSyntax.members(cell.object(column)));
       case TEXT -> set(attributes, name, TextNode.valueOf(Typed.trim(cell.single(column))));
       case BOOLEAN -> {
@@ -126,13 +143,6 @@ final class AttributeColumns {
         }
       }
       case NUMBER -> addNumber(attributes, requireNonNull(chosen), cell);
-      case null -> {
-        if (text.startsWith("{\"") || text.equals("{}")) {
-          addMembers(attributes, membersOfChosen(name, cell));
-        } else {
-          set(attributes, name, asItShows(name, cell));
-        }
-      }
     }
   }
 
@@ -191,7 +201,7 @@ final class AttributeColumns {
       throw notOneValue(name, cell);
     }
     String text = Typed.trim(cell.single(name));
-    if (!hasDigit(text)) {
+    if (!hasDigit(text) && (isWatched || Missing.isMark(text))) {
       note(name, "is left out where it has no number, as in \"%s\"", text);
     } else if (cell.type() == Cell.Type.SCALAR) {
       set(attributes, name, cell.json());
@@ -234,7 +244,8 @@ final class AttributeColumns {
       value = DecimalNode.valueOf(amount);
     } else if (isTable && isTruth) {
       value = BooleanNode.valueOf(Boolean.parseBoolean(text));
-    } else if (hasDigit(text) && (isPrice(name) || Notation.isMoney(text))) {
+    } else if ((hasDigit(text) && (isPrice(name) || Notation.isMoney(text)))
+        || (!isWatched && (isPrice(name) || DECIMAL_AS_TEXT.matcher(text).matches()))) {
       throw new IllegalArgumentException(
           ("%s would be the text \"%s\", which no min or max matches; name it as %1$s:number, or"
                   + " as %1$s:text")
@@ -258,7 +269,7 @@ final class AttributeColumns {
   }
 
   private void noteType(String name, JsonNodeType type) {
-    if (firstTypes.computeIfAbsent(name, _ -> type) != type) {
+    if (firstTypes.computeIfAbsent(name, unused -> type) != type) {
       note(
           name,
           "has values of several types, and a filter for 42 does not find \"42\"; to give them"
@@ -270,7 +281,7 @@ final class AttributeColumns {
   private void noteCurrency(String name, String text) {
     String currency = Notation.currencyIn(text);
     if (!currency.isEmpty()
-        && !firstCurrencies.computeIfAbsent(name, _ -> currency).equals(currency)) {
+        && !firstCurrencies.computeIfAbsent(name, unused -> currency).equals(currency)) {
       note(
           name,
           "has amounts in %s, and a filter compares only their numbers",

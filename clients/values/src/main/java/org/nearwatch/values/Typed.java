@@ -1,14 +1,10 @@
-package org.nearwatch.importer;
+package org.nearwatch.values;
 
 import java.math.BigDecimal;
 import java.text.Normalizer;
-import java.util.Arrays;
-import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
-import org.nearwatch.words.Spellings;
 
 /** Values as people and spreadsheets write them, and text made safe for a terminal. */
 public final class Typed {
@@ -20,10 +16,6 @@ public final class Typed {
 
   private static final Pattern COMPASS = Pattern.compile("(?i)[NSEW]|north|south|east|west");
   private static final Pattern WHOLE = Pattern.compile("([-+]?\\d{1,9})(?:[.,]0{1,2})?");
-  private static final Pattern BETWEEN_KEYWORDS =
-      Pattern.compile("[;|\\r\\n，、；،]|(?<!\\d),|,(?!\\d)");
-
-  private static final Pattern WORD = Pattern.compile("[\\p{L}\\d.,]++");
 
   /** What drives a terminal, ends a line, turns the text round, or is half a character. */
   public static final Pattern UNPRINTABLE =
@@ -34,7 +26,7 @@ public final class Typed {
   private Typed() {}
 
   /** The text without surrounding space, including the kinds that do not show. */
-  static String trim(String text) {
+  public static String trim(String text) {
     int from = 0;
     int to = text.length();
     while (from < to && isBlank(text.charAt(from))) {
@@ -44,6 +36,11 @@ public final class Typed {
       to--;
     }
     return text.substring(from, to);
+  }
+
+  /** A column's name, as names are compared. */
+  public static String name(String name) {
+    return trim(name).toLowerCase(Locale.ROOT);
   }
 
   private static boolean isBlank(char c) {
@@ -73,7 +70,7 @@ public final class Typed {
   }
 
   /** Such as -13.4. Nearly all degrees are, and the pattern would be a tenth of an import. */
-  static boolean isBareDecimal(String text) {
+  public static boolean isBareDecimal(String text) {
     int point = text.indexOf('.');
     int digits = 0;
     for (int at = text.startsWith("-") ? 1 : 0; at < text.length(); at++) {
@@ -87,7 +84,7 @@ public final class Typed {
   }
 
   /** Degrees whose compass letter or word stands apart. A sign may say the same again. */
-  static BigDecimal degrees(String field, String text, String compass) {
+  public static BigDecimal degrees(String field, String text, String compass) {
     BigDecimal value = degrees(field, text);
     String both = text + " " + compass;
     if (!COMPASS.matcher(trim(compass)).matches()) {
@@ -111,17 +108,17 @@ public final class Typed {
   }
 
   /** Whether the text has the form of degrees, of latitude or of longitude. */
-  static boolean isDegrees(String text) {
+  public static boolean isDegrees(String text) {
     return DEGREES.matcher(plain(text)).matches();
   }
 
-  static IllegalArgumentException notDegrees(String field, String got) {
+  public static IllegalArgumentException notDegrees(String field, String got) {
     return new IllegalArgumentException(
         field + " must be decimal degrees such as 52.52, got " + got);
   }
 
   /** A whole number, which a spreadsheet may have saved as 5.0. */
-  static int whole(String field, String text) {
+  public static int whole(String field, String text) {
     Matcher parts = WHOLE.matcher(plain(text));
     if (!parts.matches()) {
       throw new IllegalArgumentException(
@@ -131,7 +128,7 @@ public final class Typed {
   }
 
   /** A truth value, as programs and databases write it. */
-  static boolean truth(String field, String text) {
+  public static boolean truth(String field, String text) {
     return switch (plain(text).toLowerCase(Locale.ROOT)) {
       case "true", "t", "yes", "y", "1" -> true;
       case "false", "f", "no", "n", "0" -> false;
@@ -141,31 +138,13 @@ public final class Typed {
     };
   }
 
-  /** A comma between digits separates keywords only where it would separate a post's words. */
-  public static List<String> keywords(String text) {
-    return Arrays.stream(BETWEEN_KEYWORDS.split(text))
-        .flatMap(part -> part.contains(",") ? withListsParted(part).lines() : Stream.of(part))
-        .map(Typed::trim)
-        .filter(keyword -> !keyword.isEmpty())
-        .toList();
-  }
-
-  private static String withListsParted(String text) {
-    return WORD.matcher(text)
-        .replaceAll(
-            word ->
-                Spellings.hasNumberWithComma(word.group())
-                    ? "$0"
-                    : word.group().replace(',', '\n'));
-  }
-
   /** Users' text with no control characters, so that it cannot drive the terminal. */
   public static String printable(String text) {
     return UNPRINTABLE_RUN.matcher(text).replaceAll(" ");
   }
 
   /** Without wide digits, a spreadsheet's apostrophe for text, or a typesetter's minus. */
-  static String plain(String text) {
+  public static String plain(String text) {
     String plain = Normalizer.normalize(trim(text), Normalizer.Form.NFKC);
     return plain.substring(plain.startsWith("'") ? 1 : 0).replace('−', '-').replace('–', '-');
   }

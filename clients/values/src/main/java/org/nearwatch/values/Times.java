@@ -1,4 +1,4 @@
-package org.nearwatch.importer;
+package org.nearwatch.values;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -18,7 +18,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.nearwatch.importer.Notation.Dates;
+import org.nearwatch.values.Notation.Dates;
 
 /**
  * Reads one expiry, if it can be read in one way only.
@@ -92,7 +92,7 @@ record Times(String name, String text, @Nullable Dates dates, @Nullable ZoneId z
         throw mistake("cannot be in the year " + time.getYear(), "; mend it, or leave it empty");
       }
       return DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(time);
-    } catch (DateTimeException | ArithmeticException | NumberFormatException _) {
+    } catch (DateTimeException | ArithmeticException | NumberFormatException e) {
       throw notATime();
     }
   }
@@ -153,15 +153,16 @@ record Times(String name, String text, @Nullable Dates dates, @Nullable ZoneId z
   }
 
   private LocalDate day(String a, String b, String c) {
-    return switch (orderOf(a, b, c)) {
-      case YMD -> date(a, b, c);
-      case DMY -> date(c, b, a);
-      case MDY -> date(c, a, b);
-      case null, default ->
-          throw mistake(
-              "does not show which part is the day",
-              "; add --dates dmy, --dates mdy or --dates ymd");
-    };
+    Dates order = orderOf(a, b, c);
+    if (order == Dates.YMD) {
+      return date(a, b, c);
+    } else if (order == Dates.DMY) {
+      return date(c, b, a);
+    } else if (order == Dates.MDY) {
+      return date(c, a, b);
+    }
+    throw mistake(
+        "does not show which part is the day", "; add --dates dmy, --dates mdy or --dates ymd");
   }
 
   private @Nullable Dates orderOf(String a, String b, String c) {

@@ -1,4 +1,4 @@
-package org.nearwatch.importer;
+package org.nearwatch.values;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -14,20 +14,20 @@ import java.util.List;
 import org.nearwatch.client.Json;
 
 /** Takes JSON apart into cells, and says what is wrong with it in the user's terms. */
-final class JsonSyntax {
+public final class JsonSyntax {
   /** Python writes NaN for a missing number. */
-  static final ObjectReader READER =
+  public static final ObjectReader READER =
       Json.MAPPER.reader().with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS);
 
   /** An object's members, in order and with any repeats. */
-  record Members(List<String> names, List<Cell> cells) {
-    static final Cell MISSING = new Cell("none", Cell.Type.ABSENT);
+  public record Members(List<String> names, List<Cell> cells) {
+    public static final Cell MISSING = new Cell("none", Cell.Type.ABSENT);
 
-    Cell get(String name) {
+    public Cell get(String name) {
       return names.contains(name) ? cells.get(names.indexOf(name)) : MISSING;
     }
 
-    Cell getIgnoringCase(String name) {
+    public Cell getIgnoringCase(String name) {
       return names.stream()
           .filter(name::equalsIgnoreCase)
           .findFirst()
@@ -35,7 +35,7 @@ final class JsonSyntax {
           .orElse(MISSING);
     }
 
-    void add(String name, Cell cell) {
+    public void add(String name, Cell cell) {
       names.add(name);
       cells.add(cell);
     }
@@ -44,7 +44,7 @@ final class JsonSyntax {
   private JsonSyntax() {}
 
   /** Reads the object at which a parser stands. */
-  static Members members(JsonParser parser) throws IOException {
+  public static Members members(JsonParser parser) throws IOException {
     var members = new Members(new ArrayList<>(), new ArrayList<>());
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       parser.nextToken();
@@ -54,17 +54,17 @@ final class JsonSyntax {
   }
 
   /** None, unless the cell is an object. */
-  static Members members(Cell cell) {
+  public static Members members(Cell cell) {
     return inside(cell, "{}", JsonSyntax::members);
   }
 
   /** None, unless the cell is an array. */
-  static List<Cell> elements(Cell cell) {
+  public static List<Cell> elements(Cell cell) {
     return inside(cell, "[]", JsonSyntax::elements);
   }
 
   /** Reads the array at which a parser stands. */
-  static List<Cell> elements(JsonParser parser) throws IOException {
+  public static List<Cell> elements(JsonParser parser) throws IOException {
     List<Cell> elements = new ArrayList<>();
     while (parser.nextToken() != JsonToken.END_ARRAY) {
       elements.add(Cell.of(parser));
@@ -83,7 +83,7 @@ final class JsonSyntax {
   }
 
   /** Jackson's own message speaks of its classes and settings. */
-  static String slip(JsonProcessingException e) {
+  public static String slip(JsonProcessingException e) {
     if (e instanceof StreamConstraintsException) {
       return "a value is far too long, or nested too deep";
     }

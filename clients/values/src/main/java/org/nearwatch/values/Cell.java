@@ -1,4 +1,4 @@
-package org.nearwatch.importer;
+package org.nearwatch.values;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -13,8 +13,8 @@ import org.nearwatch.client.Json;
  *
  * @param text a string's content, or the JSON of any other value
  */
-record Cell(String text, Type type) {
-  enum Type {
+public record Cell(String text, Type type) {
+  public enum Type {
     /** From a table, which has no types. */
     TABLE,
     STRING,
@@ -27,7 +27,7 @@ record Cell(String text, Type type) {
   }
 
   /** The value at which a parser stands. */
-  static Cell of(JsonParser parser) throws IOException {
+  public static Cell of(JsonParser parser) throws IOException {
     JsonToken token = parser.currentToken();
     if (token.isStructStart()) {
       return new Cell(Json.line(Json.verbatim(parser)), Type.NESTED);
@@ -40,12 +40,12 @@ record Cell(String text, Type type) {
         text, absent ? Type.ABSENT : token == JsonToken.VALUE_STRING ? Type.STRING : Type.SCALAR);
   }
 
-  boolean isBlank() {
+  public boolean isBlank() {
     return type == Type.ABSENT || Typed.trim(text).isEmpty();
   }
 
   /** The value as JSON, with a number's spelling and any repeated keys. */
-  JsonNode json() {
+  public JsonNode json() {
     return switch (type) {
       case TABLE, STRING -> TextNode.valueOf(text);
       case SCALAR, NESTED -> Json.MAPPER.getNodeFactory().rawValueNode(new RawValue(text));
@@ -54,7 +54,7 @@ record Cell(String text, Type type) {
   }
 
   /** The object that a field takes, which a table or a string holds as JSON. */
-  Cell object(String name) {
+  public Cell object(String name) {
     String mistake = name + " must be a JSON object, got " + text;
     try {
       Cell value = type == Type.NESTED ? this : Json.parse(text, Cell::of);
@@ -68,7 +68,7 @@ record Cell(String text, Type type) {
   }
 
   /** The text of a field that takes one plain value. */
-  String single(String name) {
+  public String single(String name) {
     if (type == Type.NESTED) {
       throw new IllegalArgumentException(name + " must be one plain value, got " + text);
     }

@@ -1,4 +1,4 @@
-package org.nearwatch.importer;
+package org.nearwatch.values;
 
 import static java.util.stream.Collectors.joining;
 
@@ -12,13 +12,13 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Reads values as exports write them. What they leave open, the user must say. */
-final class Notation {
-  enum Decimal {
+public final class Notation {
+  public enum Decimal {
     POINT,
     COMMA
   }
 
-  enum Dates {
+  public enum Dates {
     DMY,
     MDY,
     YMD,
@@ -27,7 +27,7 @@ final class Notation {
     SPREADSHEET
   }
 
-  enum IdForm {
+  public enum IdForm {
     TEXT
   }
 
@@ -63,12 +63,12 @@ final class Notation {
       names = "--decimal",
       paramLabel = "point|comma",
       description = "The decimal mark of a table's amounts, for those like 1,299 and 1.299.")
-  @Nullable Decimal decimal;
+  public @Nullable Decimal decimal;
 
   @Option(
       names = "--zone",
       description = "The time zone of expiries that name none, such as UTC or Europe/Berlin.")
-  @Nullable ZoneId zone;
+  public @Nullable ZoneId zone;
 
   @Option(
       names = "--dates",
@@ -76,20 +76,20 @@ final class Notation {
       description =
           "How to read expiries that do not show it: dmy, mdy, ymd, seconds, milliseconds or"
               + " spreadsheet.")
-  @Nullable Dates dates;
+  public @Nullable Dates dates;
 
   @Option(
       names = "--ids",
       paramLabel = "text",
       description = "Take ids as they stand, even those like NA, 71.0 or 4.1E+12.")
-  @Nullable IdForm ids;
+  public @Nullable IdForm ids;
 
   @Option(
       names = "--missing",
       paramLabel = "MARK",
       split = ",",
       description = "What a table has for a missing value, such as NA; '' if all such are text.")
-  @Nullable List<String> missing;
+  public @Nullable List<String> missing;
 
   private static Pattern amount(String between, String mark) {
     return Pattern.compile(
@@ -103,7 +103,7 @@ final class Notation {
    *
    * @throws IllegalArgumentException if its mark could be a decimal one, or stand between thousands
    */
-  @Nullable BigDecimal amountOf(String name, String text) {
+  public @Nullable BigDecimal amountOf(String name, String text) {
     return amountOf(name, text, Typed.plain(text));
   }
 
@@ -140,7 +140,7 @@ final class Notation {
    * The same as {@link #amountOf}, in a column that is known to hold numbers. So it also takes
    * {@code 79.90 USD}, {@code Fr. 80.-}, {@code .5} and {@code 007}.
    */
-  @Nullable BigDecimal numberIn(String name, String text) {
+  public @Nullable BigDecimal numberIn(String name, String text) {
     Matcher parts = withCurrency(text);
     if (parts == null) {
       return null;
@@ -153,12 +153,12 @@ final class Notation {
   }
 
   /** Whether it is a number with its currency. A model such as TOP10 is none. */
-  static boolean isMoney(String text) {
+  public static boolean isMoney(String text) {
     return !currencyIn(text).isEmpty() && !text.matches("[A-Za-z0-9]*+");
   }
 
   /** Empty unless the text is an amount that has one. */
-  static String currencyIn(String text) {
+  public static String currencyIn(String text) {
     Matcher parts = Typed.isBareDecimal(text) ? null : withCurrency(text);
     return parts == null ? "" : parts.group(2) + parts.group(4);
   }
@@ -169,17 +169,7 @@ final class Notation {
   }
 
   /** See {@link Times#read}. */
-  @Nullable String timeOf(String name, String text) {
+  public @Nullable String timeOf(String name, String text) {
     return new Times(name, text, dates, zone).read();
-  }
-
-  /** An id, a key or an owner, unless the text seems to stand in the place of one. */
-  String idOf(String name, String text) {
-    String meaning = ids == null ? Ids.otherMeaningOf(text) : null;
-    if (meaning != null) {
-      throw new IllegalArgumentException(
-          "%s is \"%s\", which looks like %s; %s".formatted(name, text, meaning, Ids.CURE));
-    }
-    return text;
   }
 }
