@@ -17,7 +17,7 @@ import org.nearwatch.cli.forward.WebhookSigner;
 import org.nearwatch.client.AlertQuery;
 import org.nearwatch.client.Json;
 import org.nearwatch.client.Nearwatch;
-import org.nearwatch.importer.Typed;
+import org.nearwatch.values.Typed;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
