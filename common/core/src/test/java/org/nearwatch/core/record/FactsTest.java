@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.PostFacts.Attribute;
@@ -281,6 +282,31 @@ class FactsTest {
 
   private static byte[] bytes(String text) {
     return text.getBytes(UTF_8);
+  }
+
+  @Test
+  void aPostAndItsRemovesHaveTheirImpliedKeywordsInEveryKindOfBatch() {
+    byte[] sought = ImpliedKeywords.of(anyOf("price", "8e1").toBytes());
+    var phrases = new Phrases();
+    phrases.add(sought);
+    phrases.add(ImpliedKeywords.of(anyOf("price", "81").toBytes()));
+    for (byte[] record :
+        List.of(POST, Removal.of(7, POST, Removal.Reason.EXPIRED), Removal.replaced(7, POST))) {
+      var routed = new RecordBatch(phrases);
+      routed.add(8, record);
+      var sliced = new RecordBatch();
+      byte[] data = new WireWriter().bytes(record).toBytes();
+      var whole = WholeTick.of(new Tick(1, 8, 0, 1, data, 0, data.length), phrases);
+      assertThat(whole.slices(sliced, Phrases::new).next()).isTrue();
+
+      for (RecordBatch batch : List.of(routed, sliced)) {
+        assertThat(
+                IntStream.range(0, batch.firstTerm(1))
+                    .filter(batch::isLoose)
+                    .mapToObj(t -> batch.termArray(0, t)))
+            .containsExactly(sought);
+      }
+    }
   }
 
   @Test
