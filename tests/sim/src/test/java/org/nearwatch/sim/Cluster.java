@@ -165,7 +165,8 @@ final class Cluster {
 
   /**
    * Settings from a cluster file that has been edited on one machine. The cluster's retry window is
-   * the least that any node has, and its number of copies stays, so that the promises stay too.
+   * the least that any node has, and its number of copies stays, so that the promises stay too. So
+   * does the number of shards, since another is reported until an operator sets it back.
    */
   private Settings edited() {
     Settings common = spec.settings();
@@ -173,6 +174,7 @@ final class Cluster {
     return fixed
         .apply(restless(edits))
         .with(Setting.RETRY_WINDOW_POSITIONS, window)
+        .with(Setting.STORE_SHARDS, common.get(Setting.STORE_SHARDS))
         .with(Setting.COPIES, common.get(Setting.COPIES));
   }
 
