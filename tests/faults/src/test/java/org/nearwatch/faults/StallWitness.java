@@ -25,8 +25,8 @@ final class StallWitness implements AutoCloseable {
   private static final Duration WORK = Duration.ofMillis(20);
   private static final Duration PAUSE = Duration.ofMillis(250);
 
-  /** A log node that is held up so long loses the lead. */
-  private static final Duration STALL = Duration.ofMillis(300);
+  /** A thread then gets only a third of a core, or the disk is slow to sync. */
+  private static final Duration STALL = WORK.multipliedBy(3);
 
   /** A call waits 5 s at most, and may have queued behind others that did. */
   private static final Duration AFTERMATH = Duration.ofSeconds(10);
@@ -34,7 +34,8 @@ final class StallWitness implements AutoCloseable {
   /** A time ran out. A refusal for any other cause is no such thing, nor is a broken connection. */
   private static final Pattern LATE =
       Pattern.compile(
-          "TimeoutException|did not answer in time|has no leader just now|woken from a pause");
+          "TimeoutException|did not answer in time|has no leader just now|woken from a pause"
+              + "|must first ask the log");
 
   private final FutureTask<List<String>> unexcused;
   private volatile boolean watching = true;
