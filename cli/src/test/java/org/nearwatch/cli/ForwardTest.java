@@ -53,6 +53,7 @@ class ForwardTest {
   private final List<Request> requests = new CopyOnWriteArrayList<>();
   private volatile ToIntFunction<String> reply = _ -> 204;
   private final StringWriter out = new StringWriter();
+  private final PrintWriter printer = new PrintWriter(out);
   private final StringWriter err = new StringWriter();
 
   @BeforeEach
@@ -133,6 +134,15 @@ class ForwardTest {
   }
 
   @Test
+  void anOutputThatFailsEndsItBeforeThePlaceMoves() throws Exception {
+    streams.add(progress(7) + alerts(event(8, 1)) + progress(9));
+    printer.close();
+    forward("--state DIR/state");
+    assertThat(err.toString()).contains("the output is closed");
+    assertThat(state()).contains("\"position\":7");
+  }
+
+  @Test
   void nothingIsSentIfTheFirstPlaceCannotBeSaved() throws Exception {
     Files.createDirectories(folder.resolve("state.tmp/in the way"));
     streams.add(progress(7) + alerts(event(8, 1)));
@@ -148,6 +158,7 @@ class ForwardTest {
         "--webhook URL/hook --state DIR/state | | needs a --secret-file",
         HOOK + " | | and a --state",
         "--secret-file DIR/secret | | needs a --webhook",
+        HOOK + " --state DIR/state --requests 0 | | must be 1 to 32",
         "--part 4/4 | | from 0 to N - 1",
         "--part 1 | | from 0 to N - 1",
         "--after -1 | | must be a position",
@@ -183,7 +194,7 @@ class ForwardTest {
             .map(word -> word.replace("DIR", folder.toString()))
             .toArray(String[]::new);
     var command = Main.commandLine(args, List.of());
-    assertThat(command.setOut(new PrintWriter(out)).setErr(new PrintWriter(err)).execute(args))
+    assertThat(command.setOut(printer).setErr(new PrintWriter(err)).execute(args))
         .isNotZero();
   }
 

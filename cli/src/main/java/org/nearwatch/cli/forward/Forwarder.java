@@ -3,7 +3,12 @@ package org.nearwatch.cli.forward;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.List;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -14,9 +19,8 @@ import org.nearwatch.client.NearwatchException;
 import org.nearwatch.client.ResumeListener;
 
 /**
- * Passes alerts on, one batch at a time and in the stream's order, while the client's thread reads
- * ahead. The saved place is a progress before which all has been taken, so a kill at any moment can
- * only make alerts come again.
+ * Passes alerts on in batches, while the client's thread reads ahead. The saved place is a progress
+ * before which all has been taken, so a kill at any moment can only make alerts come again.
  */
 public final class Forwarder {
   /** A busy feed has ten progresses a second, and each save syncs twice. */
@@ -38,7 +42,7 @@ public final class Forwarder {
     this.recipient = recipient;
     this.file = file;
     this.notes = notes;
-    outbox = new Outbox(start);
+    outbox = new Outbox(start, recipient.deliveries());
   }
 
   /** Runs until something fails for good, or alerts are lost and may not be skipped. */
@@ -58,7 +62,7 @@ public final class Forwarder {
         throw gone;
       }
       notes.accept(loss + "; going on after position " + oldest);
-      outbox = new Outbox(next);
+      outbox = new Outbox(next, recipient.deliveries());
     }
   }
 
@@ -70,26 +74,33 @@ public final class Forwarder {
             .formatted(after);
   }
 
-  /** Gives the stream's failure, once all that came before it has been taken. */
+  /** Gives the recipient's failure, or the stream's once all before it has been taken. */
   private Throwable follow() throws IOException, InterruptedException {
     Outbox box = outbox;
+    ExecutorService threads = Executors.newCachedThreadPool();
     try (Alerts alerts = client.alertLines(box.place(), box::add, new Places())) {
       var _ = alerts.done().whenComplete((_, _) -> box.end());
-      long savedNanos = System.nanoTime();
-      while (!box.isDone()) {
-        List<String> batch = box.batch(SAVE_EVERY);
-        if (!batch.isEmpty()) {
-          recipient.deliver(batch);
-          box.taken(batch.size());
-        }
-        if (System.nanoTime() - savedNanos >= SAVE_EVERY.toNanos()) {
-          save();
-          savedNanos = System.nanoTime();
-        }
+      CompletionService<Outbox> deliveries = new ExecutorCompletionService<>(threads);
+      for (int i = 0; i < recipient.deliveries(); i++) {
+        var _ = deliveries.submit(() -> deliverAll(box));
       }
-      save();
-      return alerts.done().exceptionNow();
+      Future<Outbox> ended;
+      do {
+        ended = deliveries.poll(SAVE_EVERY.toMillis(), TimeUnit.MILLISECONDS);
+        save();
+      } while (ended == null);
+      return (ended.state() == Future.State.FAILED ? ended : alerts.done()).exceptionNow();
+    } finally {
+      threads.shutdownNow();
     }
+  }
+
+  private Outbox deliverAll(Outbox box) throws IOException, InterruptedException {
+    for (EventBatch batch = box.next(); batch != null; batch = box.next()) {
+      recipient.deliver(batch.events);
+      box.taken(batch);
+    }
+    return box;
   }
 
   /** Saves the place before which all has been taken. Any thread may call it. */

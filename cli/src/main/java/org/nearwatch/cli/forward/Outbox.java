@@ -1,66 +1,55 @@
 package org.nearwatch.cli.forward;
 
-import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.cli.forward.EventBatch.Stage;
 import org.nearwatch.client.AlertQuery;
 
 /**
- * The events that one stream has sent and the recipient has not taken yet, and the place before
- * which it has taken all. One thread adds, and waits while it is full. Another delivers.
+ * One stream's events from the first that has not been taken, and the place before which all have
+ * been. One thread adds, and waits while it is full. Others deliver.
  */
 final class Outbox {
-  static final int BATCH_EVENTS = 500;
-
-  /** A webhook parts a batch that is too long for it. */
-  static final int BATCH_CHARS = 900_000;
-
-  /** Enough for the next batches to be full by the time that one has been taken. */
-  static final int MOST_CHARS = 4 * BATCH_CHARS;
-
-  private static final class Entry {
-    final String event;
-
-    /** The last place that came between this event and the next. */
-    @Nullable AlertQuery then;
-
-    Entry(String event) {
-      this.event = event;
-    }
-  }
-
-  private final ArrayDeque<Entry> entries = new ArrayDeque<>();
+  private final ArrayDeque<EventBatch> batches = new ArrayDeque<>();
+  private final long mostChars;
   private long chars;
   private AlertQuery place;
   private boolean hasEnded;
 
-  Outbox(AlertQuery start) {
+  /** It holds enough to keep so many deliveries under way. */
+  Outbox(AlertQuery start, int deliveries) {
     place = start;
+    mostChars = (deliveries + 2L) * EventBatch.MOST_CHARS;
   }
 
-  synchronized void add(String event) {
+  void add(String json) {
     try {
-      while (chars >= MOST_CHARS) {
-        wait();
-      }
+      add(EventBatch.Event.of(json));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new CancellationException("the stream was closed");
     }
-    entries.add(new Entry(event));
-    chars += event.length();
-    notifyAll();
+  }
+
+  private synchronized void add(EventBatch.Event event) throws InterruptedException {
+    while (chars >= mostChars) {
+      wait();
+    }
+    if (batches.isEmpty() || !batches.getLast().hasRoomFor(event)) {
+      batches.add(new EventBatch());
+      notifyAll();
+    }
+    batches.getLast().add(event);
+    chars += event.json().length();
   }
 
   /** Every event before this place has been added. */
   synchronized void reached(AlertQuery next) {
-    if (entries.isEmpty()) {
+    if (batches.isEmpty()) {
       place = next;
     } else {
-      entries.getLast().then = next;
+      batches.getLast().then = next;
     }
   }
 
@@ -70,33 +59,38 @@ final class Outbox {
     notifyAll();
   }
 
-  synchronized boolean isDone() {
-    return hasEnded && entries.isEmpty();
-  }
-
-  /** The first events, which stay until they are {@link #taken}. Empty if none came in time. */
-  @SuppressWarnings("WaitNotInLoop") // An early return is as good as any.
-  synchronized List<String> batch(Duration wait) throws InterruptedException {
-    if (entries.isEmpty() && !hasEnded) {
-      wait(wait.toMillis());
-    }
-    List<String> batch = new ArrayList<>();
-    long length = 0;
-    for (Entry entry : entries) {
-      length += entry.event.length();
-      if (batch.size() == BATCH_EVENTS || (length > BATCH_CHARS && !batch.isEmpty())) {
-        break;
+  /** Waits for a batch to deliver. Null once it has ended, and all have been taken. */
+  synchronized @Nullable EventBatch next() throws InterruptedException {
+    while (!(hasEnded && batches.isEmpty())) {
+      EventBatch batch = nextNow();
+      if (batch != null) {
+        return batch;
       }
-      batch.add(entry.event);
+      wait();
     }
-    return batch;
+    return null;
   }
 
-  synchronized void taken(int count) {
-    for (int i = 0; i < count; i++) {
-      Entry entry = entries.remove();
-      chars -= entry.event.length();
-      place = entry.then == null ? place : entry.then;
+  /** Only a full batch goes beside others, so that a recipient which keeps up has one at a time. */
+  synchronized @Nullable EventBatch nextNow() {
+    EventBatch next =
+        batches.stream().filter(each -> each.stage == Stage.WAITING).findFirst().orElse(null);
+    if (next == null
+        || !batches.stream()
+            .filter(each -> each.stage == Stage.UNDER_WAY)
+            .allMatch(earlier -> !next.equals(batches.getLast()) && next.mayOvertake(earlier))) {
+      return null;
+    }
+    next.stage = Stage.UNDER_WAY;
+    return next;
+  }
+
+  synchronized void taken(EventBatch batch) {
+    batch.stage = Stage.TAKEN;
+    while (!batches.isEmpty() && batches.getFirst().stage == Stage.TAKEN) {
+      EventBatch first = batches.remove();
+      chars -= first.chars;
+      place = first.then == null ? place : first.then;
     }
     notifyAll();
   }

@@ -7,4 +7,9 @@ import java.util.List;
 public interface Recipient {
   /** Returns only once all these events, each a line of JSON, have been taken. */
   void deliver(List<String> events) throws IOException, InterruptedException;
+
+  /** How many threads may deliver at once. */
+  default int deliveries() {
+    return 1;
+  }
 }

@@ -20,11 +20,12 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /**
  * Posts events until they get a 2xx. Its notes quote neither the URL nor an answer's body, since
- * either may hold a secret. For one thread.
+ * either may hold a secret.
  */
 public final class Webhook implements Recipient {
   private static final long FIRST_PAUSE_MILLIS = 250;
@@ -41,15 +42,17 @@ public final class Webhook implements Recipient {
   private final URI url;
   private final WebhookSigner signer;
   private final Duration timeout;
+  private final int requests;
   private final Consumer<String> notes;
 
   /** Under nginx's default limit at first, and under any length that has been refused. */
-  private int mostBytes = 1_000_000;
+  private final AtomicInteger mostBytes = new AtomicInteger(1_000_000);
 
-  public Webhook(String url, WebhookSigner signer, Duration timeout, Consumer<String> notes) {
+  public Webhook(String url, WebhookSigner signer, Duration timeout, int requests, Consumer<String> notes) {
     this.url = parse(url.strip());
     this.signer = signer;
     this.timeout = timeout;
+    this.requests = requests;
     this.notes = notes;
   }
 
@@ -70,9 +73,14 @@ public final class Webhook implements Recipient {
   }
 
   @Override
+  public int deliveries() {
+    return requests;
+  }
+
+  @Override
   public void deliver(List<String> events) throws IOException, InterruptedException {
     byte[] body = ("{\"events\":[" + String.join(",", events) + "]}").getBytes(UTF_8);
-    if (body.length > mostBytes && deliverHalves(Halves.of(events))) {
+    if (body.length > mostBytes.get() && deliverHalves(Halves.of(events))) {
       return;
     }
     String id = idOf(body);
@@ -81,7 +89,7 @@ public final class Webhook implements Recipient {
     for (; outcome.status() / 100 != 2; outcome = post(id, body)) {
       List<List<String>> halves = outcome.status() == 413 ? Halves.of(events) : List.of();
       if (!halves.isEmpty()) {
-        mostBytes = body.length * 3 / 4;
+        mostBytes.accumulateAndGet(body.length * 3 / 4, Math::min);
         notes.accept(
             "the webhook "
                 + outcome.words()

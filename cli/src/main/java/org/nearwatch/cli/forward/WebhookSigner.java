@@ -14,7 +14,7 @@ import java.util.StringJoiner;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
-/** Signs requests as Standard Webhooks says. No message of its quotes a secret. For one thread. */
+/** Signs requests as Standard Webhooks says. No message of its quotes a secret. */
 public final class WebhookSigner {
   private static final String PREFIX = "whsec_";
   private static final String ALGORITHM = "HmacSHA256";
@@ -74,7 +74,7 @@ public final class WebhookSigner {
   }
 
   /** The header {@code webhook-signature}. */
-  String sign(String id, long epochSeconds, byte[] body) {
+  synchronized String sign(String id, long epochSeconds, byte[] body) {
     var signatures = new StringJoiner(" ");
     for (Mac key : keys) {
       key.update((id + "." + epochSeconds + ".").getBytes(UTF_8));

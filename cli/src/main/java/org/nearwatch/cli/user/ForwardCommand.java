@@ -32,6 +32,9 @@ import picocli.CommandLine.Spec;
 public final class ForwardCommand implements Callable<Integer> {
   private static final Pattern PART = Pattern.compile("(\\d{1,9})/(\\d{1,9})");
 
+  /** Their bodies must fit the heap that the launcher gives. */
+  private static final int MOST_REQUESTS = 32;
+
   @Spec CommandSpec spec;
   @Mixin ConnectionOptions connection;
 
@@ -76,6 +79,12 @@ public final class ForwardCommand implements Callable<Integer> {
       description = "How long the webhook may take to answer (${DEFAULT-VALUE}).")
   int timeoutSeconds = 30;
 
+  @Option(
+      names = "--requests",
+      paramLabel = "COUNT",
+      description = "How many may be under way at once, while it is behind (${DEFAULT-VALUE}).")
+  int requests = 4;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     AlertQuery first = firstQuery();
@@ -111,9 +120,11 @@ public final class ForwardCommand implements Callable<Integer> {
       throw mistake("--webhook needs a --secret-file and a --state");
     } else if (timeoutSeconds < 1) {
       throw mistake("--timeout must be 1 or more, got " + timeoutSeconds);
+    } else if (requests < 1 || requests > MOST_REQUESTS) {
+      throw mistake("--requests must be 1 to " + MOST_REQUESTS + ", got " + requests);
     }
     return new Webhook(
-        webhook, new WebhookSigner(secretFile), Duration.ofSeconds(timeoutSeconds), this::note);
+        webhook, new WebhookSigner(secretFile), Duration.ofSeconds(timeoutSeconds), requests, this::note);
   }
 
   private ParameterException mistake(String message) {

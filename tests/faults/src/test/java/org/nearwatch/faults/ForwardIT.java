@@ -40,6 +40,7 @@ class ForwardIT {
   private final Set<String> owed = new HashSet<>();
   private final Set<String> taken = ConcurrentHashMap.newKeySet();
   private final AtomicInteger requests = new AtomicInteger();
+  private final Map<String, Integer> refusals = new ConcurrentHashMap<>();
   private final List<Process> forwarders = new ArrayList<>();
   private final List<String> searches = new ArrayList<>();
   private volatile Mood mood = new Mood(0, 503);
@@ -84,10 +85,12 @@ class ForwardIT {
       post(client, 1200);
       mood = next;
       requests.set(0);
+      refusals.clear();
       forwarder = start();
-      // Four refusals outlast the time between two saves.
-      int tries = next.taken() + (next.then() == HANG ? 1 : 4);
-      await(tries + " requests", () -> requests.get() >= tries);
+      // Five refusals of one message outlast the time between two saves.
+      await(
+          "the requests of " + next,
+          () -> refusals.values().stream().anyMatch(count -> count >= (next.then() == HANG ? 1 : 5)));
       forwarder.destroyForcibly().waitFor();
       assertThat(owedThrough(savedPosition())).allMatch(taken::contains);
     }
@@ -169,6 +172,8 @@ class ForwardIT {
           taken.add(event.at("/post/position") + " " + alert.path("id").asText());
         }
       }
+    } else {
+      refusals.merge(exchange.getRequestHeaders().getFirst("webhook-id"), 1, Integer::sum);
     }
     if (status != HANG) {
       exchange.sendResponseHeaders(status, -1);
