@@ -43,6 +43,7 @@ The rest is by subject: [the whole system](#the-whole-system),
 - [beyond-the-fault-model](beyond-the-fault-model.md): Why lost disks can cost old subscriptions, and the knowledge that an id had ended.
 - [format-level-3](format-level-3.md): Tagged fields for a subscribe, and the attributes of a replaced post in its remove.
 - [alerts-in-the-store](alerts-in-the-store.md): Why store nodes find alerts, and none is stored; and searches with no keyword.
+- [forward](forward.md): How alerts reach a webhook: the saved place, message ids, gaps, and requests side by side.
 - [review-findings](review-findings.md): Six faults found by reading the safety-critical code.
 - [layout](layout.md): The matcher's packages, unique class names, and one directory of copies for watches and changes.
 

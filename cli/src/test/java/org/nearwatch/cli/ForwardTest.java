@@ -194,8 +194,7 @@ class ForwardTest {
             .map(word -> word.replace("DIR", folder.toString()))
             .toArray(String[]::new);
     var command = Main.commandLine(args, List.of());
-    assertThat(command.setOut(printer).setErr(new PrintWriter(err)).execute(args))
-        .isNotZero();
+    assertThat(command.setOut(printer).setErr(new PrintWriter(err)).execute(args)).isNotZero();
   }
 
   private String state() throws IOException {

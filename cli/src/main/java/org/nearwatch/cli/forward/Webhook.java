@@ -48,7 +48,8 @@ public final class Webhook implements Recipient {
   /** Under nginx's default limit at first, and under any length that has been refused. */
   private final AtomicInteger mostBytes = new AtomicInteger(1_000_000);
 
-  public Webhook(String url, WebhookSigner signer, Duration timeout, int requests, Consumer<String> notes) {
+  public Webhook(
+      String url, WebhookSigner signer, Duration timeout, int requests, Consumer<String> notes) {
     this.url = parse(url.strip());
     this.signer = signer;
     this.timeout = timeout;

@@ -124,7 +124,11 @@ public final class ForwardCommand implements Callable<Integer> {
       throw mistake("--requests must be 1 to " + MOST_REQUESTS + ", got " + requests);
     }
     return new Webhook(
-        webhook, new WebhookSigner(secretFile), Duration.ofSeconds(timeoutSeconds), requests, this::note);
+        webhook,
+        new WebhookSigner(secretFile),
+        Duration.ofSeconds(timeoutSeconds),
+        requests,
+        this::note);
   }
 
   private ParameterException mistake(String message) {

@@ -70,7 +70,8 @@ class OutboxTest {
 
   private void add(int events, String id, long position) {
     for (int i = 0; i < events; i++) {
-      box.add("{\"post\":{\"data\":{\"id\":0},\"id\":\"%s\",\"position\":%d}}".formatted(id, position));
+      box.add(
+          "{\"post\":{\"data\":{\"id\":0},\"id\":\"%s\",\"position\":%d}}".formatted(id, position));
     }
   }
 }

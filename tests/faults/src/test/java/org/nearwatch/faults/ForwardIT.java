@@ -90,7 +90,8 @@ class ForwardIT {
       // Five refusals of one message outlast the time between two saves.
       await(
           "the requests of " + next,
-          () -> refusals.values().stream().anyMatch(count -> count >= (next.then() == HANG ? 1 : 5)));
+          () ->
+              refusals.values().stream().anyMatch(count -> count >= (next.then() == HANG ? 1 : 5)));
       forwarder.destroyForcibly().waitFor();
       assertThat(owedThrough(savedPosition())).allMatch(taken::contains);
     }
