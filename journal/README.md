@@ -279,6 +279,7 @@ The rest is by subject: [the whole system](#the-whole-system),
 ## Measuring
 
 - [bench-method](bench-method.md): Why the load generator's figures can be believed.
+- [bench-door-and-unwatched](bench-door-and-unwatched.md): The headline hid newcomers who waited 25 s. The baseline for `market` on one machine.
 - [cost-of-the-store-formats](cost-of-the-store-formats.md): No cost shows without a store; a new cluster with one is late at first.
 - [listings-shape](listings-shape.md): A workload that looks like real listings.
 - [market-baseline](market-baseline.md): Measuring posts that leave: the generator, the gate, the first figures and the bottlenecks.
