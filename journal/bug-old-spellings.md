@@ -77,3 +77,43 @@ A matcher says in one status which groups are live, and that it has been through
 **The restore missed the newest old writes.** A backup took each shard's last checkpoint, and had what followed only in its feed, which a restore replays as it is. So a backup made right after `finalize` left some posts with old spellings, and the warning ended all the same. That showed in two runs of three from the real 0.5.0. The tests had passed since their writes were all in checkpoints. While a plan has old spellings, a backup now asks for checkpoints from past its own start. To respell the feed instead would change its checksums.
 
 **With a store it is still open.** The restore now also respells `all`, `none`, posts with marks and posts after the last leap (`RespelledStoreIT`). A running store could be mended, but not cheaply: the obstacles above stand for subscribes, and all copies of a shard would have to rewrite their posts at one position of the feed, and every result that one of them then enters be filled again. To refuse the `finalize` instead would deny every 0.5.0 with a store its upgrade in turn, for matches that it never had.
+
+## A design for a running store
+
+**None of this is built or simulated.** It comes from reading the engine, the log and the store's design. It changes all three, the rebuild and the dates of `/v1/changes`, and the time to prove that in the simulation was lacking. So the bug stays open.
+
+Today the log rejects a respell if the plan has a store (`FeedState`), and `Respells` passes over a subscription with spares. Lifting those two checks would be wrong. A list must hold every live match within its reach, and old posts with the new spelling would be missing from it until some fill or rebuild let them in.
+
+| where the new words live | verdict |
+|---|---|
+| Worked out from the subscribe by whoever reads it | No change to the store. But a rebuild must know whether each subscription had been respelled at its step, and every later release must keep this one's splitter. It cannot serve an edit of a search |
+| **In the store, as the subscribe's later version** | Preferred. The record is [kind 13](format-level-3.md), with a whole subscribe. Rebuilds and backups then get the words as they get any subscribe's, and an edit in place is the same record |
+
+| part | what it must do |
+|---|---|
+| Writer | `Respeller`, at its present pace, and only where `Engine.gainsBy`. The first live holder writes and the others step in later, since a second record now costs a second fill |
+| Engine | Replace the subscription's block, empty its list, and open a widen at the record's position (`Reaches.awaitFill`), in place of any that is open. A fill for the older widen must then count for nothing. The step belongs among a tick's changes, before its removes and posts. Since the list is filled anew, the batch need not be parted there |
+| Rebuild | Shards answer at or past the step, so two holders may adopt different versions. They agree again only if the engine's step resets the subscription **even when its words are the same**, and the replay from the log includes the record |
+| Store | Keep the version under the subscribe's position, in that position's shard, through merges, mends, grafts, digests and erasure |
+| Questions | A fill's question carries the subscribe's bytes (`Question`), so a matcher must have the later version's, also after a restart or a move. A recall of a tick before the record needs the earlier version |
+| Routers | Nothing new while words are only added. An edit that drops a term leaves a replaying copy without its posts, so that copy is inexact until the record |
+
+**The hard part is `new`.** A fill dates what it brings as `WAITED`, and a recall then tells what the reader had. Where there is no recall, such a match counts as `new`, so that no alert is lost. There is none while a result has waited for over 1 s or over 4,096 wait, and a mass respell makes just that likely. To call every post from before the record `moved_up` would lose the alert for one that came just before it. So the engine must keep the old list's positions and dates until the fill, in its snapshot too. A match that was in that list gets its date back, and any other from before the record is `moved_up`.
+
+**What the simulation must show.** Every copy equals a brute-force result that uses each subscription's words as of that position. The record falls amid an open widen, in the tick of a remove, between a rebuild's step and its shards' answers, before a restart and before a backup. And no post from before it is `new` twice, also with fills over a second late.
+
+### Old posts
+
+Some merely have their release's words, as an old "Levi's" that `levis` does not find. Others were spoiled when 0.4.0 made a store, and have keywords barred. Both need other words under a live position.
+
+| option | obstacle |
+|---|---|
+| Put the post again | It gets a new position, so it enters younger searches without `existing`, and alerts them |
+| Each shard rewrites its posts at one position, and all groups are rebuilt | Every result waits for a fill at once. That is a restore in all but name |
+| The store reads old posts by today's rules | Lists that were filled earlier lack them, so a result would depend on when it was last filled. A remove must also have the words by which its post entered |
+| Searches get the spellings of old posts too | `levis` would need each place where an apostrophe might have stood, and a bar would still hide the post |
+| A record that rewords one post, and keeps its position | No obstacle of principle was found. It is routed as a remove with the old words and as a post with the new, and is offered as a fill's posts are. But the store's index and its recent past need both versions, and the log must refuse the edits, sweeps and fills that were looked up before it |
+
+So it is **not** shown that nothing can mend old posts in a running cluster. The last option could, at the price of a second new record in every role. For now a post keeps the words of its release until it is edited or restored.
+
+The warning in `status` stays as it is, since old subscriptions do miss new posts. Once they are respelled it should end, unless a shard still has a live post with a bar.
