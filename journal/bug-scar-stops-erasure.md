@@ -23,4 +23,14 @@ If its row is bad too, its new box is widened to its old one, and a search that 
 **Tests.** `LastingDamageTest.theRemovedPostsBesideThemAreErased`, which now looks for the ids in the files of two nodes, and `ScarredSegmentTest`.
 
 **Still open.** If the scar reaches the index too, a hole's keys or words may be lost, and there is no rewrite (`soTheyAreIfTheIndexIsDamagedToo`). A fix is possible: make the index anew from the readable records, and let every search and lookup treat such a hole as one that may match.
-That reaches into each use of the index, and was not built.
+
+Nothing shows that this cannot be done. It was not built, for want of time to prove it. From a reading of the code, this stands in the way:
+
+- **A rewrite copies the index.** `Rewrite.write` renumbers the old tables and postings, so it fails at their first bad block. For readable records, `Key.of` and the word rules give all of that again. A hole's entries must come from the old blocks that are sound.
+- **A segment cannot say "unknown".** A hole that is missing from a table or from a word's postings reads as one that has no such key or word. So a rewrite that just dropped the lost entries would turn a wait into a wrong result.
+  The last line needs, for each hole, the range of keys or terms that each bad block covered. That is a change of format.
+- **Each reader must heed those ranges.** `Walk` must take the hole as a lead when a sought term is in one, and let it pass lost columns. Lookups by id and by owner, and the pages of subscribes, must fail when their key is in one. A lost expiry has no key to ask by, so the sweep must report it.
+- **A lost row and a lost entry in the table of positions leave a doc with no name.** It can then be neither removed nor borrowed, and `SegmentWriter` has no position to give it.
+- **The new scar would look smaller than the old.** `ShardCopy` lets a spare go only if no scar `reachesIndex`, which is worked out from the bad blocks. After the rewrite those are all holes, so the ranges must count too.
+
+The smallest safe step is the first item alone: rewrite if every hole's row, keys, digest and columns are still readable, and no block of postings is bad. It needs no new format, but leaves the rest of the bug.
