@@ -3,6 +3,7 @@ package org.nearwatch.log;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import org.nearwatch.core.cluster.NodeSpec;
@@ -28,11 +29,11 @@ public final class Forks {
   /** The end of the feed that a checkpoint covers, or 0 if the file is not there. */
   public static long checkpointedPosition(Path checkpoint) {
     try {
-      return Files.exists(checkpoint)
-          ? LogCheckpoint.decode(Files.readAllBytes(checkpoint))
-              .readState(Settings.DEFAULTS, 0)
-              .position()
-          : 0;
+      return LogCheckpoint.decode(Files.readAllBytes(checkpoint))
+          .readState(Settings.DEFAULTS, 0)
+          .position();
+    } catch (NoSuchFileException _) {
+      return 0;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
