@@ -1,6 +1,7 @@
 package org.nearwatch.alerts.index;
 
 import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Comparator;
 import java.util.List;
@@ -97,7 +98,7 @@ final class AlertSearch {
         terms.add(Terms.of(bytes, from, to));
       } else {
         int word = Terms.longestWord(bytes, from, to);
-        terms.addAll(IntSet.of(IndexTerms.ofWord(bytes, word, Terms.wordEnd(bytes, word, to))));
+        terms.addAll(IntList.of(IndexTerms.ofWord(bytes, word, Terms.wordEnd(bytes, word, to))));
       }
     }
     return terms;

@@ -18,12 +18,14 @@ import org.nearwatch.alerts.protocol.AlertPlace;
 import org.nearwatch.changes.protocol.Part;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.ImpliedKeywords;
+import org.nearwatch.core.record.IndexTerms;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.StandIn;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.Tags;
+import org.nearwatch.core.record.Terms;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.record.Value;
 import org.nearwatch.core.record.Where;
@@ -130,6 +132,20 @@ class AlertFinderTest {
       assertThat(candidates).hasSize(price == 3 || price == 4 ? 1 : 0);
       assertThat(reasons(post("", price))).hasSameSizeAs(candidates);
     }
+  }
+
+  @Test
+  void aWordWhoseTwoTermsCollideAlertsOnce() {
+    String word = "mountainaeuljfjg";
+    assertThat(IndexTerms.ofWord(bytes(word), 0, word.length()))
+        .containsExactly(Terms.of(word), Terms.of(word));
+    index.add(1, search(new Circle(0, 0, 1), word, new Where(), 0));
+
+    assertThat(reasons(post(word, 1))).containsExactly(Alert.Reason.NEW);
+
+    index.remove(1);
+    index.settle();
+    assertThat(index.bytes()).isZero();
   }
 
   private List<Alert.Reason> reasons(byte[]... records) {
