@@ -1,0 +1,234 @@
+package org.nearwatch.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nearwatch.alerts.client.AlertClient;
+import org.nearwatch.alerts.client.AlertSink;
+import org.nearwatch.alerts.client.AlertStream;
+import org.nearwatch.alerts.protocol.AlertFrame;
+import org.nearwatch.changes.protocol.Part;
+import org.nearwatch.core.cluster.Setting;
+import org.nearwatch.core.io.Address;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscribeFacts;
+import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.core.record.Tags;
+import org.nearwatch.feed.Outcome;
+import org.nearwatch.feed.Write;
+import org.nearwatch.testkit.KnownBug;
+
+/** Damage to the searches that alert may hold a reader up, but never hides an alert from it. */
+class DamagedSearchesTest {
+  /** Longer than any reader here waits. */
+  private static final int RETENTION_SECONDS = 60;
+
+  private final Rig rig =
+      new Rig(
+          1, Rig.SETTINGS.with(Setting.ALERT_RETENTION_SECONDS, RETENTION_SECONDS), _ -> {}, "a");
+  private final SortedMap<Long, SubscriptionKey> searches = new TreeMap<>();
+  private final Env gateway = rig.world.node(new Address("gateway", 1)).boot();
+  private final AlertClient client = new AlertClient(gateway, new AtomicInteger(), 1 << 30);
+
+  DamagedSearchesTest() {
+    rig.awaitWhole();
+    gateway
+        .loop()
+        .every(
+            50,
+            () -> {
+              client.follow(rig.plan());
+              client.feedEnded(rig.committed);
+            });
+  }
+
+  /** The greater number takes each shard several pages to read. */
+  @ParameterizedTest
+  @ValueSource(ints = {40, 4000})
+  void withNoDamageEverySearchAlertsAfterARestart(int count) {
+    subscribe(count);
+    restart();
+
+    assertThat(postAndRead().alerted).containsExactlyInAnyOrderElementsOf(searches.keySet());
+  }
+
+  @Test
+  @KnownBug(
+      value = "a shard alerts for all of its searches or for none",
+      failsWith = "[the other searches that alerted]")
+  void aSearchThatNoNodeCanReadKeepsNoOtherFromAlerting() {
+    long lost = damageOneSearch();
+
+    assertThat(postAndRead().alerted)
+        .as("the other searches that alerted")
+        .containsAll(searches.keySet().stream().filter(each -> each != lost).toList());
+  }
+
+  @Test
+  void meanwhileNoProgressComesAndOnceItIsUnsubscribedNoAlertIsMissing() {
+    long lost = damageOneSearch();
+    Reader reader = postAndRead();
+    assertThat(reader.progress).isLessThan(reader.post);
+
+    unsubscribe(List.of(lost));
+
+    rig.await("the progress", () -> reader.progress >= reader.post);
+    assertThat(reader.alerted).containsExactlyInAnyOrderElementsOf(searches.keySet());
+  }
+
+  @Test
+  void neitherARewriteOfItsSegmentNorANewNodeHidesIt() {
+    long lost = damageOneSearch();
+    List<String> before = rig.segments("s0");
+    unsubscribe(searches.keySet().stream().filter(each -> each != lost).toList());
+    rig.world.runFor(2 * Rig.SMALL.keepRemovedMillis() + 10_000);
+    assertThat(rig.segments("s0")).doesNotContainAnyElementsOf(before);
+    restart();
+    rig.join("s1", "b");
+    rig.awaitWhole();
+
+    Reader reader = postAndRead();
+    assertThat(reader.progress).isLessThan(reader.post);
+
+    unsubscribe(List.of(lost));
+    rig.await("the progress", () -> reader.progress >= reader.post);
+  }
+
+  /** From the records, through the rows and the tables, to the last line. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0.5, 0.85, 0.9, 0.93, 1})
+  void damageAnywhereLosesNoAlertByAProgress(double where) {
+    subscribe(400);
+    rig.machine("s0").kill();
+    rig.damage("s0", 0, where);
+    restart();
+
+    Reader reader = postAndRead();
+
+    assertThat(reader.progress < reader.post || reader.alerted.containsAll(searches.keySet()))
+        .isTrue();
+  }
+
+  /** Gives the position that the store says it cannot read. */
+  private long damageOneSearch() {
+    subscribe(40);
+    rig.machine("s0").kill();
+    rig.damage("s0", 0, 0);
+    restart();
+    String words = "no node can read the records at positions ";
+    rig.awaitProblem(words);
+    Matcher named = Pattern.compile(words + "(\\d+)").matcher(rig.problems().toString());
+    assertThat(named.find()).isTrue();
+    return Long.parseLong(named.group(1));
+  }
+
+  private void subscribe(int count) {
+    for (int first = 0; first < count; first += 40) {
+      List<Write> writes =
+          IntStream.range(first, first + 40)
+              .mapToObj(each -> new Write(search(each), null))
+              .toList();
+      rig.log.append(writes).forEach(each -> searches.put(each.position(), each.key()));
+    }
+    assertThat(searches).hasSize(count);
+    // Damage would otherwise be mended from the feed.
+    IntStream.range(0, 20).forEach(_ -> rig.pad());
+    rig.world.runFor(5000);
+    rig.pad();
+    rig.world.runFor(1000 * RETENTION_SECONDS);
+    rig.trimPast(searches.lastKey());
+  }
+
+  private static byte[] search(int number) {
+    byte[] none = {};
+    var facts =
+        new SubscribeFacts(
+            0,
+            false,
+            Double.POSITIVE_INFINITY,
+            1,
+            new int[0],
+            none,
+            none,
+            Tags.NONE.with(Tags.Tag.ALERT, none));
+    return Records.subscribe(number, 0, 0, "red".getBytes(UTF_8), facts, new byte[600]);
+  }
+
+  private void unsubscribe(List<Long> positions) {
+    List<Write> writes =
+        positions.stream()
+            .map(each -> new Write(Records.unsubscribe(searches.remove(each)), null))
+            .toList();
+    assertThat(rig.log.append(writes)).allMatch(Outcome::isInFeed);
+  }
+
+  private void restart() {
+    rig.restartOn("s0", rig.machine("s0").disk());
+    rig.world.runFor(10_000);
+  }
+
+  private Reader postAndRead() {
+    byte[] post = Records.post(0, 0, "red".getBytes(UTF_8), new byte[1]);
+    var reader = new Reader(rig.log.append(List.of(new Write(post, null))).getFirst().position());
+    reader.open();
+    rig.world.runFor(30_000);
+    return reader;
+  }
+
+  /** Reads the alerts for one post, and comes back whenever it is refused. */
+  private final class Reader implements AlertSink {
+    final long post;
+    final List<Long> alerted = new ArrayList<>();
+    long progress;
+
+    Reader(long post) {
+      this.post = post;
+    }
+
+    void open() {
+      gateway.loop().schedule(100, () -> client.open(post - 1, Part.WHOLE, this));
+    }
+
+    @Override
+    public void started(AlertStream stream) {}
+
+    @Override
+    public void alerts(List<AlertFrame.Event> events, Runnable taken) {
+      events.forEach(event -> event.alerts().forEach(each -> alerted.add(each.key().position())));
+      gateway.loop().execute(taken);
+    }
+
+    @Override
+    public void progress(long position, Runnable taken) {
+      progress = position;
+      gateway.loop().execute(taken);
+    }
+
+    @Override
+    public void refused(String reason) {
+      open();
+    }
+
+    @Override
+    public void busy(String reason) {
+      throw new AssertionError(reason);
+    }
+
+    @Override
+    public void gone(long oldest) {
+      throw new AssertionError("the feed is kept only after " + oldest);
+    }
+  }
+}
