@@ -165,6 +165,7 @@ The rest is by subject: [the whole system](#the-whole-system),
 - [delivery-held-up-or-resting](delivery-held-up-or-resting.md): Telling a stalled stream from an idle feed.
 - [all-changes](all-changes.md): How `/v1/changes` gives a true `progress` over all subscriptions.
 - [delivery-when-posts-leave](delivery-when-posts-leave.md): Streams and `/v1/changes` with removals, and what `progress` does about a result that waits for the store.
+- [delivery-late-copies](delivery-late-copies.md): Not switching among copies that are all late, and fewer bodies after a removal.
 - [changes-pages](changes-pages.md): Why readers of `/v1/changes` fell behind, and where a page waits.
 - [delivery-surge-wait](delivery-surge-wait.md): More loops and a shorter linger for a surge, what they cost, and fewer cache misses.
 - [delivery-cost](delivery-cost.md): The floor that `progress` sets, results as insertions, fewer wakings, and an earlier start for streams.
