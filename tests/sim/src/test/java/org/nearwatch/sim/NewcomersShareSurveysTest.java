@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.nearwatch.sim.Bazaar.each;
 import static org.nearwatch.sim.Bazaar.lamp;
 import static org.nearwatch.sim.Bazaar.search;
-import static org.nearwatch.sim.Bazaar.withdrawal;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -155,7 +155,9 @@ final class Round {
     Map<Asked, Round> rounds = new LinkedHashMap<>();
     for (Asking each : asking) {
       if (isPassedOver(each, answers)) {
-        rounds.computeIfAbsent(each.question(), _ -> new Round(new StandingSurveys())).add(each.needs(), each.want());
+        rounds
+            .computeIfAbsent(each.question(), _ -> new Round(new StandingSurveys()))
+            .add(each.needs(), each.want());
       }
     }
     return rounds.values();

@@ -123,7 +123,9 @@ final class Survey {
 
   /** The most heap that its answer will take. */
   int answerBytes() {
-    return isWorthAsking() && !members.isEmpty() ? count() * (needsAttributes ? ATTRIBUTED_POST_BYTES : POST_BYTES) : 0;
+    return isWorthAsking() && !members.isEmpty()
+        ? count() * (needsAttributes ? ATTRIBUTED_POST_BYTES : POST_BYTES)
+        : 0;
   }
 
   private int count() {

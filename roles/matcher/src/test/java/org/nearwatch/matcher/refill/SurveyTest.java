@@ -98,7 +98,9 @@ class SurveyTest {
             .forEach(
                 each -> surveys.computeIfAbsent(each, Survey::new).join(new SharedQuestion(want)));
       }
-      surveys.values().forEach(survey -> survey.take(Optional.of(answer(survey.question())), posts.size()));
+      surveys
+          .values()
+          .forEach(survey -> survey.take(Optional.of(answer(survey.question())), posts.size()));
 
       for (Want want : crowd) {
         var share =
