@@ -1,7 +1,9 @@
 # Delivery: when every copy is late, and the bodies after a removal
 
+**Not in the product.** The code is in commits f8de9895 and 45de68a5, and was taken out again: [at full rates it gained nothing](speed-first-trials.md).
+
 In the surge of `market` with a store, gateways changed copies 100 times a second, and a third of steady results waited for a matcher's disk. Both changes here were measured
-only in the delivery tests' simulated world. Neither has been timed on real processes.
+only in the delivery tests' simulated world. Neither has been timed alone on real processes.
 
 ## Leaving a late copy
 

@@ -9,7 +9,7 @@ it can gain an old post, and for a moment it can be **short**, waiting for a fil
 |---|---|---|
 | How does a gateway learn when a result changed? | One more number in a result, only if it has spares | Each match's `entered` on the link: up to 20 more numbers, where a result in a surge takes 59 bytes in all. And it would not help, since a post that left and came back has a new `entered` and is no news |
 | What is news in a delta? | The gateway keeps the order that it last sent, 8 bytes a match | Keeping it with no store too would be one path, and costs a cluster that needs none of it up to 176 bytes a watch |
-| Where do the bodies come from that the compact form sends again? | The copy sends all after a removal, and the gateway drops those before its rank | Bodies kept at the gateway: 128 MiB is some 13,000 results of 20 posts of 500 bytes. The last order kept at the matcher too would about halve the bodies on the link; [built later](delivery-late-copies.md) |
+| Where do the bodies come from that the compact form sends again? | The copy sends all after a removal, and the gateway drops those before its rank | Bodies kept at the gateway: 128 MiB is some 13,000 results of 20 posts of 500 bytes. The last order kept at the matcher too would about halve the bodies on the link; not built, and worth trying if removals make cold reads |
 | What does a short watch wait on? | It stays watched, so its fill goes first, and the engine's change wakes it | Trying again every 250 ms, as for a missing body, adds half of that to a wait of about 100 ms |
 
 A wrong guess: that labelling events with posts and ticks' ends kept them out of edits. A stream starts at the reader's `min_position`, which can be any number, and its first results were labelled with that.

@@ -143,7 +143,6 @@ public final class ContentsBench {
     for (int round = 0; round < 2; round++) {
       time("nearest, everywhere", nearest);
       time("nearest, an eighth of a circle", i -> nearest(bounded[i]));
-      timeSurveys(open);
       for (int passing : new int[] {2000, 10, 1}) {
         Where where = new Where().between("price", null, new Value("" + (passing - 1)));
         time(passing + " in 10,000 pass", where, /* forbidden= */ false);
@@ -156,22 +155,6 @@ public final class ContentsBench {
       time("body", _ -> contents.body(live[random.nextInt(live.length)]));
       time("id", _ -> contents.lookUp(id(live[random.nextInt(live.length)]).getBytes(UTF_8)));
     }
-  }
-
-  /** What a standing survey asks: all at first, and then what a tick or two have brought. */
-  private void timeSurveys(Question[] open) throws IOException {
-    Question[] news = new Question[ASKS / 20];
-    time(
-        "a survey",
-        news.length,
-        i -> {
-          byte[] subscribe = open[i].subscribe();
-          var found = nearest(new Question(subscribe, 0, Reach.EVERYWHERE, 512, true));
-          Reach reach =
-              found.size() < 512 ? Reach.EVERYWHERE : Reach.through(found.getLast().rank());
-          news[i] = new Question(subscribe, position - 200, reach, 512, true);
-        });
-    time("what has come since a survey", ASKS, i -> nearest(news[i % news.length]));
   }
 
   private void time(String what, Where where, boolean forbidden) throws IOException {

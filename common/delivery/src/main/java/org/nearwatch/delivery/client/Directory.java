@@ -150,10 +150,6 @@ final class Directory implements Source.Attention {
     return highestTick;
   }
 
-  FeedClock passes() {
-    return passes;
-  }
-
   Pace pace() {
     return pace;
   }
@@ -212,7 +208,7 @@ final class Directory implements Source.Attention {
   private void hurry(RemoteCopy copy, long overdue) {
     looksOwed++;
     if (copy.position() < overdue && copy.source.uses(copy)) {
-      hurryAllowance -= copy.source.hurry(hurryAllowance);
+      hurryAllowance -= copy.source.hurry(passes, hurryAllowance);
     }
   }
 

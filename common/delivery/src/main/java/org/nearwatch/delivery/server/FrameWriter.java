@@ -223,9 +223,11 @@ final class FrameWriter {
     metOverdue = false;
     byte[] subscribe =
         request.isRead ? find(request, request.subscription, RankedMatch.NO_SHARD, fetched) : null;
-    int mask = request.neededBodies(order, entered, count, lostAt);
+    long bodiesAfter = request.bodiesAfter(lostAt);
+    int mask = 0;
     for (int rank = 0; rank < count; rank++) {
-      if ((mask & 1 << rank) != 0) {
+      if (entered[rank] > bodiesAfter) {
+        mask |= 1 << rank;
         numbers[rank] = bodyNumbers.get(order[rank]);
         int shard = isDated ? shards[rank] : RankedMatch.NO_SHARD;
         records[rank] = numbers[rank] > 0 ? null : find(request, order[rank], shard, fetched);
@@ -258,7 +260,6 @@ final class FrameWriter {
     credit.spendOnResult(
         out.size() - start, Integer.bitCount(mask), request.state == Request.State.DIRTY);
     request.sent(changedAt);
-    request.sentOrder(order, isDated ? count : 0);
     tally.results++;
     return true;
   }

@@ -80,7 +80,6 @@ public final class Refiller {
   /** Those that wanted anything at the last review, in the order of their next turns. */
   private final List<Needs> wanting = new ArrayList<>();
 
-  private final StandingSurveys standingSurveys = new StandingSurveys();
   private int turn;
   private String obstacle = "";
   private long widens;
@@ -105,7 +104,6 @@ public final class Refiller {
   }
 
   public void remove(int group) {
-    standingSurveys.forget();
     Needs needs = byGroup.remove(group);
     if (needs != null) {
       wanting.remove(needs);
@@ -116,7 +114,6 @@ public final class Refiller {
   /** Call it after each step, and often while the feed rests. */
   public void review() {
     wanting.clear();
-    standingSurveys.review(loop.nowMillis());
     long refillMillis = refillTime.millis(loop.nowMillis());
     for (Needs needs : byGroup.values()) {
       if (needs.review(loop.nowMillis(), refillMillis)) {
@@ -239,8 +236,7 @@ public final class Refiller {
     }
 
     private Round gather() {
-      standingSurveys.review(loop.nowMillis());
-      Round round = new Round(standingSurveys);
+      Round round = new Round();
       Collections.rotate(wanting, ++turn);
       for (Urgency urgency : urgencies) {
         for (Needs needs : wanting) {
@@ -283,9 +279,7 @@ public final class Refiller {
           refillTime.onStep(beganMillis, loop.nowMillis());
           restUntilMillis = isPaced ? 2 * loop.nowMillis() - beganMillis : restUntilMillis;
           List<Optional<List<StoredMatch>>> answers = each.apply(answer);
-          round
-              .shareOut(answers, position)
-              .forEach((needs, answered) -> fill(needs, answered, round.readAt(position)));
+          round.shareOut(answers).forEach((needs, answered) -> fill(needs, answered, position));
           passedOver.addAll(round.passedOver(answers));
           advance();
           askCostly();
@@ -355,7 +349,6 @@ public final class Refiller {
 
   /** The engine of a copy that has stopped may be another thread's by now. */
   private void fail(Needs needs, List<Want> wants, String cause) {
-    standingSurveys.forget();
     if (isRunning(needs)) {
       obstacle = cause;
       failures += wants.size();

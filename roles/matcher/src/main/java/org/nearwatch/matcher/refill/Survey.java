@@ -22,7 +22,7 @@ import org.nearwatch.storage.StoredMatch;
  */
 final class Survey {
   /** The smallest survey costs the store about as much as half so many questions. */
-  static final int CROWD = 16;
+  private static final int CROWD = 16;
 
   private static final int POSTS_A_MEMBER = 16;
   private static final int MOST_POSTS = 512;
@@ -61,26 +61,7 @@ final class Survey {
     }
   }
 
-  /** Keeps a standing survey for later rounds. */
-  interface Keeper {
-    void onAsked();
-
-    void onAnswered(Survey survey);
-  }
-
   private final String keyword;
-  private final @Nullable Keeper keeper;
-
-  /** The standing survey that this one brings up to date, until it has. */
-  private @Nullable Survey base;
-
-  private byte[] subscribe = {};
-
-  /** Its posts were live at the first of these or later, and it lacks none through the second. */
-  private long readAt = Long.MAX_VALUE;
-
-  private long through;
-
   private final List<SharedQuestion> members = new ArrayList<>(1);
   private boolean needsAttributes;
   private double[] middle = {};
@@ -92,23 +73,7 @@ final class Survey {
   private double[] vectors = {};
 
   Survey(Subject subject) {
-    this(subject, null, null);
-  }
-
-  Survey(Subject subject, @Nullable Survey base, @Nullable Keeper keeper) {
     keyword = subject.keyword();
-    this.base = base;
-    this.keeper = keeper;
-    needsAttributes = keeper != null;
-  }
-
-  boolean stands() {
-    return keeper != null;
-  }
-
-  /** The log must strike out the posts that have left after this position. */
-  long readAt() {
-    return readAt;
   }
 
   /** Says whether it is the first. */
@@ -118,48 +83,31 @@ final class Survey {
   }
 
   boolean isWorthAsking() {
-    return stands() || members.size() >= CROWD;
+    return members.size() >= CROWD;
   }
 
   /** The most heap that its answer will take. */
   int answerBytes() {
-    return isWorthAsking() && !members.isEmpty()
-        ? count() * (needsAttributes ? ATTRIBUTED_POST_BYTES : POST_BYTES)
-        : 0;
+    return isWorthAsking() ? count() * (needsAttributes ? ATTRIBUTED_POST_BYTES : POST_BYTES) : 0;
   }
 
   private int count() {
-    return stands() ? MOST_POSTS : Math.min(MOST_POSTS, POSTS_A_MEMBER * members.size());
+    return Math.min(MOST_POSTS, POSTS_A_MEMBER * members.size());
   }
 
   Question question() {
-    if (base != null) {
-      subscribe = base.subscribe;
-      middle = base.middle;
-      radius = base.radius;
-      return questionAfter(base.through);
-    }
     List<Question> all = members.stream().map(SharedQuestion::question).toList();
     int latE7 = mean(all, each -> Records.latE7(each.subscribe(), 0));
     int lonE7 = mean(all, each -> Records.lonE7(each.subscribe(), 0));
     byte[] words = keyword.getBytes(StandardCharsets.ISO_8859_1);
-    subscribe = Records.subscribe(latE7, lonE7, 1, words, new byte[0]);
+    byte[] subscribe = Records.subscribe(latE7, lonE7, 1, words, new byte[0]);
     middle = pin(subscribe);
-    if (keeper != null) {
-      keeper.onAsked();
-      radius = Double.POSITIVE_INFINITY;
-      return questionAfter(0);
-    }
     long after = Long.MAX_VALUE;
     for (Question each : all) {
       double offset = Math.sqrt(rank(pin(each.subscribe()), middle, 0));
       radius = Math.max(radius, offset + Math.sqrt(each.reach().rank()) + 2 * MARGIN);
       after = Math.min(after, each.after());
     }
-    return questionAfter(after);
-  }
-
-  private Question questionAfter(long after) {
     return new Question(
         subscribe,
         after,
@@ -169,50 +117,11 @@ final class Survey {
   }
 
   /** It is empty if the question was too costly. */
-  void take(Optional<List<StoredMatch>> answer, long position) {
-    readAt = position;
-    through = position;
+  void take(Optional<List<StoredMatch>> answer) {
     posts = answer.orElse(List.of());
     if (answer.isEmpty() || posts.size() == count()) {
       radius = answer.isEmpty() ? 0 : Math.sqrt(posts.getLast().rank());
     }
-    if (base != null) {
-      buildOn(base);
-    } else {
-      placePosts();
-    }
-    base = null;
-    members.clear();
-    if (keeper != null && answer.isPresent()) {
-      keeper.onAnswered(this);
-    }
-  }
-
-  /** A shard that was ahead of the others has given some of the new posts before. */
-  private void buildOn(Survey old) {
-    readAt = Math.min(readAt, old.readAt);
-    through = Math.max(through, old.through);
-    if (posts.isEmpty()) {
-      posts = old.posts;
-      vectors = old.vectors;
-      return;
-    }
-    List<StoredMatch> all = new ArrayList<>(old.posts);
-    for (StoredMatch post : posts) {
-      int found = Collections.binarySearch(all, post);
-      if (found < 0) {
-        all.add(-found - 1, post);
-      }
-    }
-    if (all.size() > MOST_POSTS) {
-      all.subList(MOST_POSTS, all.size()).clear();
-      radius = Math.min(radius, Math.sqrt(all.getLast().rank()));
-    }
-    posts = all;
-    placePosts();
-  }
-
-  private void placePosts() {
     vectors = new double[3 * posts.size()];
     for (int i = 0; i < posts.size(); i++) {
       Sphere.unitVector(posts.get(i).latE7(), posts.get(i).lonE7(), vectors, 3 * i);

@@ -60,7 +60,7 @@ class RoundTest {
     int spellings = (int) lines.lines().count();
     byte[] cheap = new Where().between("price", null, new Value("5")).toBytes();
     double far = Double.POSITIVE_INFINITY;
-    Round round = new Round(new StandingSurveys());
+    Round round = new Round();
     for (int i = 0; !round.isFull(); i++) {
       byte[] where = filters && i % crowd == 1 ? cheap : new byte[0];
       var facts = new SubscribeFacts(4, false, far, spellings, new int[0], new byte[0], where);
