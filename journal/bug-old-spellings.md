@@ -80,7 +80,7 @@ A matcher says in one status which groups are live, and that it has been through
 
 ## A design for a running store
 
-**None of this is built or simulated.** It comes from reading the engine, the log and the store's design. It changes all three, the rebuild and the dates of `/v1/changes`, and the time to prove that in the simulation was lacking. So the bug stays open.
+**This was written before any of it was built.** It came from reading the engine, the log and the store's design. It changes all three, the rebuild and the dates of `/v1/changes`, and the time to prove that in the simulation was lacking.
 
 Today the log rejects a respell if the plan has a store (`FeedState`), and `Respells` passes over a subscription with spares. Lifting those two checks would be wrong. A list must hold every live match within its reach, and old posts with the new spelling would be missing from it until some fill or rebuild let them in.
 
@@ -101,6 +101,23 @@ Today the log rejects a respell if the plan has a store (`FeedState`), and `Resp
 **The hard part is `new`.** A fill dates what it brings as `WAITED`, and a recall then tells what the reader had. Where there is no recall, such a match counts as `new`, so that no alert is lost. There is none while a result has waited for over 1 s or over 4,096 wait, and a mass respell makes just that likely. To call every post from before the record `moved_up` would lose the alert for one that came just before it. So the engine must keep the old list's positions and dates until the fill, in its snapshot too. A match that was in that list gets its date back, and any other from before the record is `moved_up`.
 
 **What the simulation must show.** Every copy equals a brute-force result that uses each subscription's words as of that position. The record falls amid an open widen, in the tick of a remove, between a rebuild's step and its shards' answers, before a restart and before a backup. And no post from before it is `new` twice, also with fills over a second late.
+
+### Subscriptions in a running store
+
+Kind 13 was then built, as a *revision* (`Revision`, `Revisions`). It differs from the design above in these ways.
+
+| part | designed | built, and why |
+|---|---|---|
+| Store | The version lies under the subscribe's position | It is a doc at its own position, found as a renewal is. Segments are in the feed's order, and mends, grafts, digests and loans from the feed all go by position, so none of them changed |
+| Writer | One holder writes, and the others step in later | All write. A revision names the version that it was made from, and is void on any other. So a second one costs no fill, and a late one cannot undo a user's edit |
+| `new` | The engine keeps the old list until the fill, and gives dates back | It keeps only the revision's position. A date that is given back is wrong: a recall may have shown a reader a result without that match, and the next delta would lack its body. The cause needs no list. A post from before both the revision and the reader's position was sent, or was no match then, so it is `moved_up`. A later one is `new` |
+| Recalls | Of a tick before the record, with the earlier version | None is made, and that reader waits a round. A recall from before the record to after it gives the result, and no dates |
+
+**A trap that the design had missed.** Any copy may write a widen however late, and routers open only the terms that it names. So an old version's widen would move the reach out for new terms whose boxes stay narrow. The engine passes it over.
+
+**Tests.** `RevisionsTest` gives subscriptions wholly other searches in storms, amid widens and rebuilds, with late widens and late fills. `RevisedSearchesIT` starts from folders of the real 0.5.0.
+
+**Cost.** One fill for each subscription that gains a spelling, and up to 44 bytes of heap for good. It was not timed on a large cluster.
 
 ### Old posts
 

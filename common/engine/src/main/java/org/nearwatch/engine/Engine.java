@@ -191,6 +191,7 @@ public final class Engine {
         case Records.SUBSCRIBE -> subscribe(batch, pick);
         case Records.UNSUBSCRIBE -> departures |= unsubscribe(batch, pick);
         case Records.WIDEN, Records.FILL -> new Refills(store, judge, summaries).apply(batch, pick);
+        case Records.REVISE -> new Revisions(store, judge, summaries).apply(batch, pick);
         default -> {}
       }
     }
@@ -273,11 +274,16 @@ public final class Engine {
 
   /**
    * Takes subscribes from before a position, in any order, before any of the feed after it. Each
-   * that has a k is short from there, as after a widen with nothing sure.
+   * that has a k is short from there, as after a widen with nothing sure. A subscribe may be
+   * followed by its latest revision, which may be from past the position.
    */
   public void adopt(RecordBatch subscribes, long position) {
     lastPosition = position;
     for (int i = 0; i < subscribes.size(); i++) {
+      if (subscribes.kind(i) == Records.REVISE) {
+        new Revisions(store, judge, summaries).adopt(subscribes, i, position);
+        continue;
+      }
       int record = store.add(subscribes, i);
       if (Subscriptions.has(page(record), Arena.at(record), Subscriptions.SPARED)) {
         judge.reaches.awaitFill(page(record), Arena.at(record), position);
@@ -299,6 +305,7 @@ public final class Engine {
     int[] terms = Subscriptions.allTerms(page(record), Arena.at(record));
     judge.reaches.forget(key.position());
     store.remove(record);
+    store.subscriptions.revisedAt.remove(key.position());
     fates.unsubscribed(key, batch.position(pick));
     for (int term : terms) {
       summaries.noteDeparture(store, term);

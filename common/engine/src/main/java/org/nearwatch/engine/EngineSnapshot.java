@@ -1,10 +1,12 @@
 package org.nearwatch.engine;
 
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.Arrays;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.wire.Format;
+import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
@@ -19,20 +21,29 @@ import org.nearwatch.core.wire.WireWriter;
  * its keywords after their length as a u16, or none if they are its terms' words
  * filled: u8    that many {@link SnapshotEntries}, with {@link SnapshotExtras} round them
  * and then the {@link Fates}
+ * from version 5: count, then each revised subscription's position and its revision's, as varints
  * </pre>
  *
  * @param lastPosition that of the last record applied
  */
 record EngineSnapshot(Store store, long lastPosition, Fates fates) {
-  /** Versions before 3 end before the fates, and those before 4 have no extras. */
-  private static final Format FORMAT = new Format("engine snapshot", 4);
+  /**
+   * Versions before 3 end before the fates, and those before 4 have no extras. Only an engine that
+   * has revisions writes version 5.
+   */
+  private static final Format FORMAT =
+      new Format("engine snapshot", 4).raisedAt(Records.SEARCH_LEVEL);
 
   /** A key, k, no terms, no keywords and an empty result. */
   private static final int MIN_SUBSCRIPTION_BYTES = 15 + 1 + 1 + 2 + 1;
 
   /** Returns what {@link Engine#referencedPositions} would, from the same pass. */
   long[] write(WireWriter out) {
-    FORMAT.write(out).varint(lastPosition);
+    Long2LongMap revisedAt = store.subscriptions.revisedAt;
+    FORMAT
+        .at(revisedAt.isEmpty() ? FormatLevel.FIRST : Records.SEARCH_LEVEL)
+        .write(out)
+        .varint(lastPosition);
     Dictionary.write(out, store.index);
     out.varint(store.size());
     Arena arena = store.subscriptions.arena;
@@ -48,6 +59,10 @@ record EngineSnapshot(Store store, long lastPosition, Fates fates) {
           SnapshotExtras.writeTail(page, at, out);
         });
     fates.write(out);
+    if (!revisedAt.isEmpty()) {
+      out.varint(revisedAt.size());
+      revisedAt.forEach((subscription, version) -> out.varint(subscription).varint(version));
+    }
     return count[0] == positions.length ? positions : Arrays.copyOf(positions, count[0]);
   }
 
@@ -78,8 +93,17 @@ record EngineSnapshot(Store store, long lastPosition, Fates fates) {
     for (int i = 0; i < count; i++) {
       loader.file(readSubscription(in, loader.subscriptions, lastPosition, version));
     }
-    return new EngineSnapshot(
-        loader.finish(scan), lastPosition, version >= 3 ? Fates.read(in) : new Fates());
+    Fates fates = version >= 3 ? Fates.read(in) : new Fates();
+    for (int left = version >= 5 ? in.count(2) : 0; left > 0; left--) {
+      long subscription = in.varlong();
+      long revision = in.varlong();
+      require(
+          revision > subscription && loader.subscriptions.find(subscription) != Blocks.NONE,
+          subscription,
+          "a revision out of range");
+      loader.subscriptions.revisedAt.put(subscription, revision);
+    }
+    return new EngineSnapshot(loader.finish(scan), lastPosition, fates);
   }
 
   private static int readSubscription(

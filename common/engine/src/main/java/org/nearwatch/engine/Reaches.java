@@ -96,6 +96,15 @@ final class Reaches {
     wants.note(page, at);
   }
 
+  /** Tells watchers and the trail that a result has gone, since its list is about to. */
+  void vacate(byte[] page, int at) {
+    while (Spares.shown(page, at) > 0) {
+      hide(page, at, Spares.shown(page, at) - 1);
+    }
+    noteLoss(page, at);
+    judge.noteChange(page, at, 0);
+  }
+
   /** Inserts a match that lies within the reach, and returns false if the list has it already. */
   boolean insert(byte[] page, int at, long key, long position, int shard, long stamp) {
     int nearer = Subscriptions.insert(page, at, key, position);

@@ -1,5 +1,6 @@
 package org.nearwatch.engine;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.Fill;
 import org.nearwatch.core.record.RecordBatch;
@@ -21,7 +22,7 @@ record Refills(Store store, Judge judge, Summaries summaries) {
   private void widen(long position, Widen widen) {
     for (Widen.Entry entry : widen.entries()) {
       int record = findSpared(entry.subscription());
-      if (record == Blocks.NONE) {
+      if (record == Blocks.NONE || isOutdated(entry, record)) {
         // Routers have given its terms boxes all the same.
         for (int term : entry.terms()) {
           summaries.noteDeparture(store, term);
@@ -35,6 +36,14 @@ record Refills(Store store, Judge judge, Summaries summaries) {
       }
       summaries.noteWidened(store, page, at);
     }
+  }
+
+  /** Routers open only the boxes that a widen names, and a revision may have brought others. */
+  private boolean isOutdated(Widen.Entry entry, int record) {
+    byte[] page = store.subscriptions.arena.page(record);
+    int at = Arena.at(record);
+    return store.subscriptions.version(page, at) != entry.subscription()
+        && !IntList.of(entry.terms()).containsAll(IntList.of(Subscriptions.allTerms(page, at)));
   }
 
   private void fill(long position, Fill fill) {

@@ -12,12 +12,14 @@ import org.nearwatch.core.record.SubscribeFacts;
  * further matches, or since when it has had them. The store's past {@link #resolve resolves} it.
  *
  * @param subscribe as in a {@link Want}
+ * @param version where that came into force, which is no later than {@code to}
  * @param from a reader has the result as of here, and needs to know what has changed since
  * @param to the end of a tick
  * @param own the copy's result as of {@code to}, which may be short
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-public record Retrospect(long subscription, byte[] subscribe, long from, long to, DatedResult own) {
+public record Retrospect(
+    long subscription, byte[] subscribe, long version, long from, long to, DatedResult own) {
   /** A post that matches, and was live from its position until just before {@code removedAt}. */
   public record Life(long post, double rank, int shard, long removedAt) {
     private boolean isLiveAt(long position) {
@@ -39,12 +41,13 @@ public record Retrospect(long subscription, byte[] subscribe, long from, long to
 
   /**
    * The whole result as of {@code to}. What it has had ever since {@code from} is dated no later
-   * than that.
+   * than that, unless it has been revised since: the lives say nothing of another search.
    *
    * @param lives at least the k nearest as of {@code to}, in any order
-   * @param isWhole they include all nearer ones that were removed after {@code from}
+   * @param areAll they include all nearer ones that were removed after {@code from}
    */
-  public DatedResult resolve(List<Life> lives, boolean isWhole) {
+  public DatedResult resolve(List<Life> lives, boolean areAll) {
+    boolean isWhole = areAll && (version == subscription || from >= version);
     List<Life> nearer = new ArrayList<>();
     List<RankedMatch> matches = new ArrayList<>();
     long lostAt = isWhole ? from : to;

@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import org.nearwatch.core.record.Phrases;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Revision;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Terms;
@@ -46,6 +47,7 @@ final class Store {
     return subscriptions.arena.reservedBytes()
         + index.slab.reservedBytes()
         + subscriptions.byPosition.bytes()
+        + (long) Subscriptions.REVISION_BYTES * subscriptions.revisedAt.size()
         + index.lists.bytes()
         + sieve.bytes()
         + rarity.bytes()
@@ -67,12 +69,16 @@ final class Store {
     return used == 0 || reserved - used > used * 3 / 4 + SPARE_BYTES;
   }
 
-  /** Adds and indexes the subscribe that a batch has at {@code i}, and returns its record. */
+  /**
+   * Adds and indexes the subscribe or revision that a batch has at {@code i}, and returns its
+   * record.
+   */
   int add(RecordBatch batch, int i) {
     byte[] data = batch.array(i);
-    int offset = batch.offset(i);
+    int offset = Revision.searchAt(data, batch.offset(i));
+    SubscriptionKey key = Records.key(data, batch.offset(i), batch.position(i));
     int[] terms = new int[batch.firstTerm(i + 1) - batch.firstTerm(i)];
-    Subscriptions.Shape shape = shape(data, offset, batch.position(i), terms.length);
+    Subscriptions.Shape shape = shape(data, offset, key, terms.length);
     int termCount = 0;
     long rareGate = rarity.gateOf(Filters.where(shape.filters()), batch);
     boolean spelled = Filters.dividesWords(shape.filters()) || rareGate != Gates.NONE;
@@ -121,8 +127,7 @@ final class Store {
     sieve.filed(record);
   }
 
-  private static Subscriptions.Shape shape(byte[] data, int at, long position, int fields) {
-    SubscriptionKey key = Records.key(data, at, position);
+  private static Subscriptions.Shape shape(byte[] data, int at, SubscriptionKey key, int fields) {
     int k = Records.k(data, at);
     if (k == 0 || !Records.hasFacts(data, at)) {
       // One that only alerts has no terms, so its one place stays vacant.

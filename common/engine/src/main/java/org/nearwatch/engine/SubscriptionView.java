@@ -27,6 +27,11 @@ public final class SubscriptionView {
     return Subscriptions.key(page, at);
   }
 
+  /** The position of its last revision, or else its own. */
+  public long version() {
+    return subscriptions.version(page, at);
+  }
+
   public int k() {
     return Subscriptions.k(page, at);
   }

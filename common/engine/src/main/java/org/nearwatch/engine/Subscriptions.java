@@ -1,5 +1,7 @@
 package org.nearwatch.engine;
 
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -81,8 +83,15 @@ final class Subscriptions {
   private static final int LANE = 4;
   private static final int TERMS = 6;
 
+  /** An entry of {@link #revisedAt}, in a table that has just doubled. */
+  static final int REVISION_BYTES = 44;
+
   final Arena arena = new Arena();
   final AddressTable byPosition;
+
+  /** By subscription, the position of its last revision. It outlasts the move of a record. */
+  final Long2LongMap revisedAt = new Long2LongOpenHashMap(0);
+
   private int referenceLimit;
   private int spared;
   private int filtered;
@@ -95,6 +104,18 @@ final class Subscriptions {
   int find(long position) {
     int slot = slotOf(position);
     return slot == AddressTable.ABSENT ? Blocks.NONE : byPosition.address(slot);
+  }
+
+  /** The position of a record's last revision, or else its own. */
+  long version(byte[] page, int at) {
+    return revisedAt.getOrDefault(position(page, at), position(page, at));
+  }
+
+  /** Notes a record's {@link #version}. */
+  void setVersion(byte[] page, int at, long version) {
+    if (version != position(page, at)) {
+      revisedAt.put(position(page, at), version);
+    }
   }
 
   /**

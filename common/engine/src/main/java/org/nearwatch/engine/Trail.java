@@ -49,9 +49,10 @@ public record Trail(long[] entries, List<SubscriptionKey> departed, List<Past> p
    * One that has unsubscribed had an owner, or had spares.
    *
    * @param subscribe as in a {@link Want} if it had spares, and otherwise empty
+   * @param version see {@link SubscriptionView#version}
    */
-  public record Departure(long subscription, long until, byte[] owner, byte[] subscribe)
-      implements Past {
+  public record Departure(
+      long subscription, long until, byte[] owner, byte[] subscribe, long version) implements Past {
     @Override
     public int bytes() {
       return BYTES + owner.length + subscribe.length;
@@ -142,7 +143,13 @@ public record Trail(long[] entries, List<SubscriptionKey> departed, List<Past> p
       boolean spared = Subscriptions.has(page, at, Subscriptions.SPARED);
       if (owner.length > 0 || spared) {
         byte[] subscribe = spared ? store.subscribeOf(page, at) : new byte[0];
-        var departure = new Departure(Subscriptions.position(page, at), tickEnd, owner, subscribe);
+        var departure =
+            new Departure(
+                Subscriptions.position(page, at),
+                tickEnd,
+                owner,
+                subscribe,
+                store.subscriptions.version(page, at));
         if (takeRoom(departure.bytes())) {
           pasts.add(departure);
         }

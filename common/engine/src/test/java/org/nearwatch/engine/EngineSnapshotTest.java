@@ -122,10 +122,10 @@ class EngineSnapshotTest {
 
   @Test
   void anUnknownVersionIsRefusedByName() {
-    byte[] future = new Format(FORMAT.name(), 5).write(new WireWriter()).toBytes();
+    byte[] future = new Format(FORMAT.name(), 6).write(new WireWriter()).toBytes();
     assertThatThrownBy(() -> Engine.read(new WireReader(future)))
         .isInstanceOf(Format.UnknownVersionException.class)
-        .hasMessageContaining("engine snapshot version 5");
+        .hasMessageContaining("engine snapshot version 6");
   }
 
   @Test

@@ -19,7 +19,7 @@ class RetrospectTest {
   private static DatedResult resolve(boolean isWhole, Life... lives) {
     byte[] subscribe =
         Records.subscribe(0, 0, 2, new byte[] {'a'}, SubscribeFacts.plain(1, true, 1), new byte[0]);
-    return new Retrospect(1, subscribe, 100, 200, new DatedResult(List.of(), 50, true))
+    return new Retrospect(1, subscribe, 1, 100, 200, new DatedResult(List.of(), 50, true))
         .resolve(List.of(lives), isWhole);
   }
 

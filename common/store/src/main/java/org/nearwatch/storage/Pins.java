@@ -8,6 +8,7 @@ import org.nearwatch.core.wire.WireWriter;
 /**
  * A page of one shard's live subscribes in an extent, with some from just outside it.
  *
+ * @param subscribes each is followed by its latest revision, if it has any
  * @param next where the next page begins, on any copy; null if this is the last
  */
 public record Pins(List<Stored> subscribes, @Nullable Cursor next) {

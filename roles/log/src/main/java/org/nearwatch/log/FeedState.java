@@ -454,6 +454,11 @@ final class FeedState {
       case Records.WIDEN, Records.FILL -> storeRefill(key, check, data, at, length);
       case Records.RESPELL ->
           storedIf(!plan.hasStore() && storeStamped(key, check, digest, data, at, length, closed));
+      case Records.REVISE ->
+          storedIf(
+              plan.hasStore()
+                  && plan.level() >= Records.SEARCH_LEVEL
+                  && storeStamped(key, check, digest, data, at, length, closed));
       default -> storedIf(storeStamped(key, check, digest, data, at, length, closed));
     };
   }

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Signal;
@@ -16,8 +17,11 @@ import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Revision;
+import org.nearwatch.core.record.SpelledWords;
 import org.nearwatch.core.record.Speller;
-import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.engine.Engine;
+import org.nearwatch.engine.SubscriptionView;
 import org.nearwatch.feed.FeedWriter;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
@@ -26,9 +30,9 @@ import org.nearwatch.matcher.copy.Copy;
 import org.nearwatch.matcher.disk.BodyStore;
 
 /**
- * While a plan with no store has {@link Plan#oldSpellings}, goes through the live copies one by
- * one, and writes a respell for each subscription that lacks any of today's. All holders of a group
- * do so, since a respell may be stored twice.
+ * While the plan has {@link Plan#oldSpellings}, goes through the live copies one by one, and writes
+ * respells for each subscription that lacks any of today's, or with a store a {@link Revision}. All
+ * holders of a group do so, since either may be stored twice.
  */
 final class Respeller {
   /** A new spelling draws posts from everywhere for a moment, as a new subscription does. */
@@ -68,7 +72,7 @@ final class Respeller {
   }
 
   void follow(Plan plan) {
-    if (!plan.oldSpellings() || plan.hasStore()) {
+    if (!plan.oldSpellings()) {
       cause = null;
     } else if (cause == null || plan.losses().leaptTo() > cause.losses().leaptTo()) {
       // A leap may have lost respells.
@@ -97,7 +101,8 @@ final class Respeller {
       turnToNextCopy(cause);
     }
     Copy copy = current;
-    if (copy == null) {
+    // A revised result waits for a fill, so a slow store must not be given more and more.
+    if (copy == null || copy.engine().shortCount() > BATCH) {
       goOnSoon();
     } else if (waiting.isEmpty()) {
       if (!hasGaps) {
@@ -137,9 +142,8 @@ final class Respeller {
     for (int i = 0; i < subscriptions.length && copy.isRunning(); i++) {
       byte[] subscribe = records[i];
       if (subscribe != null && subscribe.length > 0) {
-        respellsOf(subscriptions[i], subscribe).stream()
-            .filter(copy.engine()::gainsBy)
-            .forEach(respell -> writes.add(new Write(respell, null)));
+        recordsFor(copy.engine(), subscriptions[i], subscribe)
+            .forEach(record -> writes.add(new Write(record, null)));
       } else {
         hasGaps |= copy.engine().contains(subscriptions[i]);
       }
@@ -158,17 +162,31 @@ final class Respeller {
             });
   }
 
-  private List<byte[]> respellsOf(long position, byte[] subscribe) {
-    SubscriptionKey key = Records.key(subscribe, 0, position);
-    List<byte[]> respells = new ArrayList<>();
+  private List<byte[]> recordsFor(Engine engine, long position, byte[] subscribe) {
+    SubscriptionView view = engine.view(position);
+    // Only this release has revisions.
+    if (view == null || view.version() != position || Records.k(subscribe, 0) == 0) {
+      return List.of();
+    }
+    List<byte[]> today = runsOf(position, subscribe);
+    if (view.hasSpares()) {
+      return SpelledWords.grown(subscribe, today)
+          .map(grown -> Revision.of(view.key(), position, grown))
+          .stream()
+          .toList();
+    }
+    return IntStream.range(0, today.size())
+        .mapToObj(run -> Records.respell(view.key(), run, today.get(run)))
+        .filter(engine::gainsBy)
+        .toList();
+  }
+
+  private List<byte[]> runsOf(long position, byte[] subscribe) {
     try {
-      for (byte[] run : speller.runsOf(subscribe)) {
-        respells.add(Records.respell(key, respells.size(), run));
-      }
+      return speller.runsOf(subscribe);
     } catch (IOException e) {
       throw new IllegalStateException("no gateway made the subscribe at position " + position, e);
     }
-    return respells;
   }
 
   void report(NodeStatus.Builder status) {

@@ -19,6 +19,7 @@ import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.Phrases;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Revision;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.Terms;
 import org.nearwatch.core.record.Tick;
@@ -186,7 +187,7 @@ public final class SummaryTable {
             if (kind == Records.WIDEN) {
               readWiden(summary, position, Widen.read(data, at, length));
             } else {
-              readKeywords(summary, position, data, at);
+              readKeywords(summary, position, data, Revision.searchAt(data, at));
             }
           });
     }

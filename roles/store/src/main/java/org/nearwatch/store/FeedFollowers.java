@@ -153,6 +153,10 @@ final class FeedFollowers {
           changes.change(
               Sharding.ofSubscribe(Records.target(data, at), count),
               contents -> contents.unsubscribe(Records.key(data, at, position)));
+      case Records.REVISE ->
+          changes.change(
+              Sharding.ofSubscribe(Records.target(data, at), count),
+              contents -> contents.revise(position, Arrays.copyOfRange(data, at, at + length)));
       case Records.NOTE -> {
         if (Renewal.is(data, at, length)) {
           changes.change(

@@ -85,17 +85,17 @@ class RespelledStoreIT {
   }
 
   @Test
-  @KnownBug(
-      value = "a running store cannot change a subscribe's words",
-      failsWith = "the keywords of old searches that differ from new ones")
+  @KnownBug(value = "a running store cannot change a post's words", failsWith = "50m2")
   void theFinalizeAloneDoesSo() throws Exception {
     Path dir = StoreFoundingIT.unpack("backup-words-0.4.0");
     run(nearwatch(StoreFoundingIT.restore(dir)));
     try (var cluster = StoreFoundingIT.start(dir)) {
       cluster.awaitHealthy();
       cluster.insist("POST", "/v1/cluster/finalize", "");
+      RevisedSearchesIT.awaitMatchers(cluster);
 
       StoreFoundingIT.assertOldSearchesFindWhatNewOnesDo(cluster, dir);
+      StoreFoundingIT.assertNewSearchesFindOldPosts(cluster, Map.of("50m2", "Angebot: 50 m²"));
     }
   }
 }

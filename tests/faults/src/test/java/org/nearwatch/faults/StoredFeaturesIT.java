@@ -45,7 +45,10 @@ class StoredFeaturesIT {
       cluster.awaitHealthy();
       assertAnswers(cluster, read(dir, ANSWERS));
       cluster.insist("POST", "/v1/cluster/finalize", "");
-      assertAnswers(cluster, read(dir, ANSWERS));
+      // With a store, a search that is respelled gains the old posts too.
+      assertAnswers(
+          cluster,
+          read(dir, ANSWERS).filter(old -> fixture.startsWith("plain") || !isRespelled(old)));
       assertNextMatches(cluster, dir);
       if (fixture.startsWith("plain")) {
         StoreFoundingIT.awaitRespelled(cluster);

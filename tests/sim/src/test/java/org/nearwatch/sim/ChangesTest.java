@@ -46,9 +46,14 @@ class ChangesTest {
   /** Runs a seed with notifiers, and gives the counts of what happened. */
   static Map<String, Long> follow(long seed, Offering offering) {
     Simulation simulation = new Simulation(seed, offering);
+    return follow(simulation, seed, simulation::run);
+  }
+
+  /** The same for any story. */
+  static Map<String, Long> follow(Simulation simulation, long seed, Runnable story) {
     List<Notifier> notifiers = notifiers(simulation, seed);
 
-    simulation.run();
+    story.run();
 
     settle(simulation, notifiers);
     requireFresh(simulation, notifiers);

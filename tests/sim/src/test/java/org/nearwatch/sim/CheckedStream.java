@@ -131,6 +131,7 @@ final class CheckedStream implements EventSink {
       // Only the store can date what a rebuild or a wait has hidden, and it may have forgotten.
       RESULTS_ARE_EXACT.require(
           subscription.wasRebuiltBetween(resumedAt, at)
+              || subscription.versionAt(at) > resumedAt
               || LongStream.rangeClosed(resumedAt + 1, at)
                   .anyMatch(p -> !Arrays.equals(subscription.resultAt(p), known))
               || new Replay(feed, subscription).isShortAt(resumedAt),

@@ -27,6 +27,7 @@ import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.StandIn;
 import org.nearwatch.core.record.Tick;
+import org.nearwatch.core.record.Widen;
 import org.nearwatch.delivery.SharedPost;
 import org.nearwatch.testkit.SimNode;
 
@@ -43,6 +44,7 @@ final class Feed {
   private final boolean hasStore;
   private final Map<Long, Subscription> subscriptions = new LinkedHashMap<>();
   private final List<Consumer<Step>> stepListeners = new ArrayList<>();
+  private final List<Consumer<Widen>> widenListeners = new ArrayList<>();
   private final List<ObjLongConsumer<byte[]>> writeListeners = new ArrayList<>();
 
   /** For each parent of a merge, the last plan that had it. */
@@ -62,6 +64,10 @@ final class Feed {
 
   void onStep(Consumer<Step> listener) {
     stepListeners.add(listener);
+  }
+
+  void onWiden(Consumer<Widen> listener) {
+    widenListeners.add(listener);
   }
 
   /** Hears each post and subscribe, with its position. */
@@ -150,6 +156,12 @@ final class Feed {
       case Records.FILL -> filled(position, Fill.read(record, 0, record.length));
       case Records.SUBSCRIBE -> subscribed(new Subscription(position, record, posts));
       case Records.UNSUBSCRIBE -> subscriptions.get(Records.target(record, 0)).end(position);
+      case Records.REVISE -> {
+        boolean counts = subscriptions.get(Records.target(record, 0)).revise(position, record);
+        trace.count(counts ? "revised" : "revised in vain");
+      }
+      case Records.WIDEN ->
+          widenListeners.forEach(each -> each.accept(Widen.read(record, 0, record.length)));
       default -> {}
     }
     if (Records.kind(record, 0) <= Records.SUBSCRIBE) {

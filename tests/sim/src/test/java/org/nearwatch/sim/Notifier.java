@@ -220,6 +220,16 @@ final class Notifier {
       RESULTS_ARE_EXACT.require(
           Arrays.equals(contentAt(newsAt), contentAt(at)),
           () -> "%d passes for %d with another expiry".formatted(at, newsAt));
+      if (origin == null
+          && at < subscription.versionAt(position)
+          && at <= Math.max(after, lastProgress)
+          && after != GatewayNode.NEWEST
+          && at > subscription.key.position()) {
+        trace.count("changes: old match after a revision");
+        RESULTS_ARE_EXACT.require(
+            cause == Cause.MOVED_UP,
+            () -> "%s got the old %d at %d as %s".formatted(subscription, at, position, cause));
+      }
       boolean replaced = PostFacts.replaces(feed.record(newsAt), 0);
       boolean isYounger = newsAt > subscription.key.position();
       RESULTS_ARE_EXACT.require(

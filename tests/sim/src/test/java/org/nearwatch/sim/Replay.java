@@ -15,6 +15,10 @@ record Replay(Feed feed, Subscription subscription) {
     var batch = new RecordBatch();
     if (after > 0) {
       batch.add(own, subscription.record);
+      long version = subscription.versionAt(after);
+      if (version != own) {
+        batch.add(version, feed.stored(version));
+      }
       engine.adopt(batch, after);
     }
     long at = Math.max(after + 1, own);
@@ -36,6 +40,7 @@ record Replay(Feed feed, Subscription subscription) {
   private static boolean concernsIt(byte kind) {
     return kind == Records.POST
         || kind == Records.REMOVE
+        || kind == Records.REVISE
         || kind == Records.WIDEN
         || kind == Records.FILL;
   }

@@ -2,40 +2,27 @@ package org.nearwatch.sim;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Revision;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Tags;
+import org.nearwatch.core.wire.Bytes;
 
 /** A subscription in the feed, and its result at every position by a plain scan of the posts. */
 final class Subscription {
-  private record Ranked(double rank, Listing post) {}
-
-  private static final Comparator<Ranked> NEAREST_FIRST =
-      Comparator.comparingDouble(Ranked::rank).thenComparingLong(each -> each.post().position);
-
   final SubscriptionKey key;
   final byte[] record;
   private final List<Listing> posts;
   private final SubscribeFacts facts;
-  private final List<String> keywords;
-  private final List<List<String>> all = new ArrayList<>();
-  private final List<String> none;
-  private final int leastPrice;
-  private final int mostPrice;
-  private final double[] pin;
-
-  /** Every post so far that passes its filters, live or not, nearest first. */
-  private final List<Ranked> hits = new ArrayList<>();
-
+  private final int olderPosts;
+  private final NavigableMap<Long, Search> versions = new TreeMap<>();
   private final List<Long> rebuilds = new ArrayList<>();
   private final List<Long> fills = new ArrayList<>();
-  private int scanned;
 
   private long endedAt = Long.MAX_VALUE;
   private long lostAt = Long.MAX_VALUE;
@@ -47,18 +34,8 @@ final class Subscription {
     this.posts = posts;
     key = Records.key(record, 0, position);
     facts = SubscribeFacts.of(record, 0);
-    List<String> fields = Listing.wordsOf(record).lines().map(each -> " " + each + " ").toList();
-    int next = facts.keywords();
-    keywords = fields.subList(0, next);
-    for (int spellings : facts.all()) {
-      all.add(fields.subList(next, next + spellings));
-      next += spellings;
-    }
-    none = fields.subList(next, fields.size());
-    mostPrice = facts.where().length == 0 ? Traffic.NO_PRICE : Traffic.mostPriceOf(record);
-    leastPrice = facts.where().length == 0 ? 0 : Traffic.leastPriceOf(record);
-    pin = Listing.vectorOf(record);
-    scanned = facts.existing() ? 0 : posts.size();
+    olderPosts = posts.size();
+    versions.put(position, new Search(record, posts, olderPosts));
   }
 
   /** Whether matches can leave its result, and older posts enter it. */
@@ -123,38 +100,34 @@ final class Subscription {
   /** The positions of the result's posts, nearest first, as of a position from its own on. */
   long[] resultAt(long position) {
     return liveMatchesAt(position)
-        .limit(Records.k(record, 0))
+        .limit(versions.get(versionAt(position)).k)
         .mapToLong(post -> post.position)
         .toArray();
   }
 
   /** Nearest first, however many. */
   Stream<Listing> liveMatchesAt(long position) {
-    while (scanned < posts.size() && posts.get(scanned).position <= position) {
-      consider(posts.get(scanned++));
-    }
-    return hits.stream().map(Ranked::post).filter(post -> post.isLiveAt(position));
+    return versions.get(versionAt(position)).liveMatchesAt(position);
   }
 
-  private void consider(Listing post) {
-    if (matches(post)) {
-      Ranked hit = new Ranked(rank(post), post);
-      hits.add(-Collections.binarySearch(hits, hit, NEAREST_FIRST) - 1, hit);
-    }
-  }
-
-  /** By its words, its price and its place alone. */
+  /** By the words, the price and the place of its first search alone. */
   boolean matches(Listing post) {
-    return (keywords.getFirst().startsWith(" @") || keywords.stream().anyMatch(post::mentions))
-        && all.stream().allMatch(spellings -> spellings.stream().anyMatch(post::mentions))
-        && none.stream().noneMatch(post::mentions)
-        && (mostPrice == Traffic.NO_PRICE || (post.price >= leastPrice && post.price <= mostPrice))
-        && rank(post) <= facts.cap();
+    return versions.firstEntry().getValue().matches(post);
   }
 
-  private double rank(Listing post) {
-    double[] at = post.vector;
-    return Sphere.rank(at[0] - pin[0], at[1] - pin[1], at[2] - pin[2]);
+  /** Takes a revision, and says whether it counts. */
+  boolean revise(long position, byte[] revision) {
+    long basis = Bytes.getLong(revision, Revision.searchAt(revision, 0) - Long.BYTES);
+    boolean counts = !hasEndedBy(position) && (basis == 0 || basis == versions.lastKey());
+    if (counts) {
+      versions.put(position, new Search(Revision.searchOf(revision), posts, olderPosts));
+    }
+    return counts;
+  }
+
+  /** The position of its last revision up to a position, or else its own. */
+  long versionAt(long position) {
+    return versions.floorKey(Math.max(position, key.position()));
   }
 
   /** Of one that alerts: whether a drop in price does. */

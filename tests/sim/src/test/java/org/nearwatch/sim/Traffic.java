@@ -127,7 +127,15 @@ final class Traffic {
   }
 
   byte[] subscribe(int serial) {
-    Place place = near(dice.oneIn(5) ? dice.any(TOWNS) : hotspot);
+    return subscribe(near(dice.oneIn(5) ? dice.any(TOWNS) : hotspot), serial);
+  }
+
+  /** The search of a revision. */
+  byte[] subscribeAt(int latE7, int lonE7) {
+    return subscribe(new Place(latE7, lonE7), 0);
+  }
+
+  private byte[] subscribe(Place place, int serial) {
     StringJoiner keywords = new StringJoiner("\n");
     for (int left = dice.of(1, 1, 1, 2, 2, 5); left > 0; left--) {
       keywords.add(keyword());

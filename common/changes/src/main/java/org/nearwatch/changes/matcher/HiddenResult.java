@@ -21,6 +21,12 @@ record HiddenResult(
         ? Optional.empty()
         : Optional.of(
             ChangedResult.ofMatches(
-                key, owner, retrospect.after() == 0, result.matches(), after, () -> wasWhole));
+                key,
+                retrospect.version(),
+                owner,
+                retrospect.after() == 0,
+                result.matches(),
+                after,
+                () -> wasWhole));
   }
 }

@@ -285,7 +285,12 @@ final class PageSearch {
       // Most are unchanged, if the history is too short to say which.
       if (view.isShort() || view.exactFrom() > question.after() || wasWithheld(view.position())) {
         visitSpared(
-            view.key(), view.owner(), view.takesExisting(), view.result(), engine::subscribeOf);
+            view.key(),
+            view.version(),
+            view.owner(),
+            view.takesExisting(),
+            view.result(),
+            engine::subscribeOf);
       }
       return;
     }
@@ -301,7 +306,7 @@ final class PageSearch {
   }
 
   private void visitDeparted(SubscriptionKey key) {
-    var departure = new Trail.Departure(key.position(), 0, NO_OWNER, new byte[0]);
+    var departure = new Trail.Departure(key.position(), 0, NO_OWNER, new byte[0], key.position());
     boolean hadSpares = false;
     for (Trail.Past past : pasts.getOrDefault(key.position(), List.of())) {
       departure = past instanceof Trail.Departure its ? its : departure;
@@ -310,7 +315,13 @@ final class PageSearch {
     if (hadSpares) {
       byte[] subscribe = departure.subscribe();
       boolean takesExisting = SubscribeFacts.of(subscribe, 0).existing();
-      visitSpared(key, departure.owner(), takesExisting, DatedResult.ENDED, _ -> subscribe);
+      visitSpared(
+          key,
+          departure.version(),
+          departure.owner(),
+          takesExisting,
+          DatedResult.ENDED,
+          _ -> subscribe);
       return;
     }
     int count = restore(key.position(), 0);
@@ -321,6 +332,7 @@ final class PageSearch {
 
   private void visitSpared(
       SubscriptionKey key,
+      long version,
       byte[] owner,
       boolean takesExisting,
       DatedResult now,
@@ -330,10 +342,12 @@ final class PageSearch {
       return;
     }
     DatedResult then = now.asOf(question.at(), pasts.getOrDefault(subscribe, List.of()));
-    if ((then.isShort() && recalling != Recalling.NONE) || told.contains(subscribe)) {
+    // The engine has only the latest search.
+    boolean canAsk = version <= question.at();
+    if (canAsk && ((then.isShort() && recalling != Recalling.NONE) || told.contains(subscribe))) {
       long from = Math.max(question.owedAfter(), subscribe);
       var retrospect =
-          new Retrospect(subscribe, records.apply(subscribe), from, question.at(), then);
+          new Retrospect(subscribe, records.apply(subscribe), version, from, question.at(), then);
       boolean wasWhole = wasWhole(subscribe, then, question.owedAfter());
       hidden.add(new HiddenResult(key, owner, retrospect, question.owedAfter(), wasWhole));
       matches += retrospect.k();
@@ -347,6 +361,7 @@ final class PageSearch {
         add(
             ChangedResult.ofMatches(
                 key,
+                version,
                 owner,
                 takesExisting,
                 then.matches(),

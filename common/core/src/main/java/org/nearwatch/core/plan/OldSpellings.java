@@ -8,8 +8,8 @@ import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.cluster.Signal;
 
 /**
- * When a plan comes to have {@link Plan#oldSpellings}, and when that ends. With no store, matchers
- * respell their groups. With one, only a restore does. See journal/bug-old-spellings.md.
+ * When a plan comes to have {@link Plan#oldSpellings}, and when that ends. Matchers respell their
+ * groups. Only a restore respells a store's posts. See journal/bug-old-spellings.md.
  */
 public final class OldSpellings {
   /**
@@ -27,6 +27,7 @@ public final class OldSpellings {
   /** Whether some holder of each group says that it has been through all of that. */
   public static boolean areRespelled(Plan plan, Roster roster) {
     return plan.oldSpellings()
+        && !plan.hasStore()
         && plan.groups().values().stream()
             .allMatch(
                 group ->
@@ -48,8 +49,8 @@ public final class OldSpellings {
     }
     return Optional.of(
         plan.hasStore()
-            ? "searches and posts from before the upgrade lack this release's new spellings, and"
-                + " miss what only those would match: take a backup, and restore it"
+            ? "posts from before the upgrade lack this release's new spellings, and are missed by"
+                + " searches that only those would match: take a backup, and restore it"
             : "the matchers are giving the searches from before the upgrade this release's new"
                 + " spellings");
   }

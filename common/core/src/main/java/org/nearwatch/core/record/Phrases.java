@@ -123,8 +123,9 @@ public final class Phrases {
 
   /** Adds a subscribe's keywords. */
   public void addKeywordsOf(byte[] data, int at) {
-    int to = Records.wordsTo(data, at);
-    for (int start = Records.wordsFrom(data, at), end; start < to; start = end + 1) {
+    int search = Revision.searchAt(data, at);
+    int to = Records.wordsTo(data, search);
+    for (int start = Records.wordsFrom(data, search), end; start < to; start = end + 1) {
       end = Terms.fieldEnd(data, start, to);
       add(Arrays.copyOfRange(data, start, end));
     }

@@ -238,7 +238,8 @@ public final class RecordBatch {
       phrases.findImplied(data, at, this::addLooseTerm);
       return isWhole;
     } else if (Records.bringsKeywords(data, at)) {
-      addKeywords(data, Records.wordsFrom(data, at), Records.wordsTo(data, at));
+      int search = Revision.searchAt(data, at);
+      addKeywords(data, Records.wordsFrom(data, search), Records.wordsTo(data, search));
       if (learns) {
         phrases.addKeywordsOf(data, at);
       }
@@ -361,8 +362,8 @@ public final class RecordBatch {
   }
 
   /**
-   * An array with the unit vector of post, remove or subscribe {@code i} at {@code 3 * i}, valid
-   * until the next add.
+   * An array with the unit vector of post, remove, subscribe or revision {@code i} at {@code 3 *
+   * i}, valid until the next add.
    */
   public double[] vectors() {
     if (located < size) {
@@ -373,7 +374,9 @@ public final class RecordBatch {
 
   private void locate() {
     for (; located < size; located++) {
-      if (isPostOrRemove(located) || kinds[located] == Records.SUBSCRIBE) {
+      if (isPostOrRemove(located)
+          || kinds[located] == Records.SUBSCRIBE
+          || kinds[located] == Records.REVISE) {
         Sphere.unitVector(latE7(located), lonE7(located), vectors, 3 * located);
       }
     }

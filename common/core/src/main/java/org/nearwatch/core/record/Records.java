@@ -18,21 +18,18 @@ import org.nearwatch.core.wire.WireWriter;
  *   subscribe    kind  lat  lon  anchor  lane  group  k:1  wordsLength:2  words  [facts]  body
  *   unsubscribe  kind  lat  lon  anchor  lane  group  subscription's position:8
  *   respell      as a subscribe to the end of the words, with k 0, then subscription's position:8
+ *   revise       as an unsubscribe, then see {@link Revision}
  *   plan         kind  a PlanChange
  *   remove       as its post to the end of the words, then a {@link Removal}
  *   widen, fill  kind  group:4, then see {@link Widen} and {@link Fill}
  *   note         kind, or a {@link Renewal}
  * </pre>
  *
- * <p>The log fills in a subscribe's anchor and lane, and the group of it, of an unsubscribe and of
- * a respell. The words are as {@link Terms} describes. A bit of the kind's byte says that {@link
- * PostFacts} or {@link SubscribeFacts} follow them, after a length of two bytes, or after 0xffff
- * and a length of four. Only gateways read a body, but for a post's {@link #id}. A bare note only
- * takes a position, at which the log keeps an answer.
- *
- * <p>Kind 13 is kept for a record that changes a subscription in place: an unsubscribe's layout,
- * and then {@link Tags}. An unsubscribe may gain tags in the same way. See
- * journal/format-level-3.md.
+ * <p>The log fills in a subscribe's anchor and lane, and the group of it, of an unsubscribe, of a
+ * respell and of a revision. The words are as {@link Terms} describes. A bit of the kind's byte
+ * says that {@link PostFacts} or {@link SubscribeFacts} follow them, after a length of two bytes,
+ * or after 0xffff and a length of four. Only gateways read a body, but for a post's {@link #id}. A
+ * bare note only takes a position, at which the log keeps an answer.
  *
  * <p>The accessors take the record's offset, and trust a record that {@link #check} has passed.
  */
@@ -63,6 +60,9 @@ public final class Records {
   public static final byte RESPELL = 12;
 
   public static final int RESPELL_LEVEL = 2;
+
+  /** A {@link Revision}. */
+  public static final byte REVISE = 13;
 
   /**
    * From this format level a subscribe may have {@link Tags}, wide facts and a k of 0, and the
@@ -103,7 +103,7 @@ public final class Records {
   private static final int POST_WORDS = 11;
   private static final int LONG_POST_WORDS = 16;
   private static final int SUBSCRIBE_WORDS = 22;
-  private static final int UNSUBSCRIBE_LENGTH = 27;
+  static final int UNSUBSCRIBE_LENGTH = 27;
 
   private Records() {}
 
@@ -213,7 +213,7 @@ public final class Records {
     return out.u16(words.length).raw(words, 0, words.length).raw(body, 0, body.length).array();
   }
 
-  /** Writes the log's decisions into a subscribe, an unsubscribe or a respell. */
+  /** Writes the log's decisions into a record that makes or names one subscription. */
   public static void stamp(byte[] data, int at, int anchor, int lane, int group) {
     Bytes.setInt(data, at + ANCHOR, anchor);
     Bytes.setU16(data, at + LANE, lane);
@@ -229,9 +229,13 @@ public final class Records {
     return kind(data, at) == POST || data[at] == REMOVE;
   }
 
-  /** Whether its words are keywords that its group seeks from here on. With no k, it seeks none. */
+  /**
+   * Whether its group seeks the keywords at its {@link Revision#searchAt} from here on. With no k,
+   * it seeks none.
+   */
   public static boolean bringsKeywords(byte[] data, int at) {
-    return (kind(data, at) == SUBSCRIBE && k(data, at) > 0) || data[at] == RESPELL;
+    int search = Revision.searchAt(data, at);
+    return (kind(data, search) == SUBSCRIBE && k(data, search) > 0) || data[at] == RESPELL;
   }
 
   public static boolean hasFacts(byte[] data, int at) {
@@ -246,7 +250,7 @@ public final class Records {
     return Bytes.getInt(data, at + LON);
   }
 
-  /** The group of a subscribe, an unsubscribe, a respell, a widen or a fill. */
+  /** The group of a record that makes or names subscriptions. */
   public static int group(byte[] data, int at) {
     return Bytes.getInt(data, at + (data[at] == WIDEN || data[at] == FILL ? GROUP_OF_MANY : GROUP));
   }
@@ -255,7 +259,7 @@ public final class Records {
     return data[at + K];
   }
 
-  /** The position of the subscription that an unsubscribe or a respell names. */
+  /** The position of the subscription that an unsubscribe, a respell or a revision names. */
   public static long target(byte[] data, int at) {
     return Bytes.getLong(data, data[at] == RESPELL ? wordsTo(data, at) : at + TARGET);
   }
@@ -263,7 +267,9 @@ public final class Records {
   /** The key of a subscribe at {@code position}, or of a record's {@link #target}. */
   public static SubscriptionKey key(byte[] data, int at, long position) {
     return new SubscriptionKey(
-        data[at] == UNSUBSCRIBE || data[at] == RESPELL ? target(data, at) : position,
+        data[at] == UNSUBSCRIBE || data[at] == RESPELL || data[at] == REVISE
+            ? target(data, at)
+            : position,
         latE7(data, at),
         lonE7(data, at),
         Bytes.getInt(data, at + ANCHOR),
@@ -353,6 +359,7 @@ public final class Records {
                   && SubscribeFacts.areSound(data, at);
           case UNSUBSCRIBE -> length == UNSUBSCRIBE_LENGTH && hasPlace(data, at);
           case RESPELL -> isRespell(data, at, length);
+          case REVISE -> Revision.isSound(data, at, length);
           case REMOVE -> isWorded(data, at, length) && Removal.isSound(data, at, length);
           case WIDEN -> !Widen.read(data, at, length).entries().isEmpty();
           case FILL -> !Fill.read(data, at, length).entries().isEmpty();

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A subscription's words, as <em>runs</em> of spellings that can grow. The first run spells its
@@ -23,6 +24,20 @@ public final class SpelledWords {
       from += size;
     }
     runs.add(new ArrayList<>(fields.subList(from, fields.size())));
+  }
+
+  /** A subscribe with the spellings of these runs too, if it lacks any. */
+  public static Optional<byte[]> grown(byte[] subscribe, List<byte[]> runs) {
+    SubscribeFacts facts = SubscribeFacts.of(subscribe, 0);
+    byte[] own =
+        Arrays.copyOfRange(
+            subscribe, Records.wordsFrom(subscribe, 0), Records.wordsTo(subscribe, 0));
+    var words = new SpelledWords(own, facts.keywords(), facts.all());
+    boolean gained = false;
+    for (int run = 0; run < runs.size(); run++) {
+      gained |= words.add(run, runs.get(run));
+    }
+    return gained ? Optional.of(SubscribeFacts.withWords(subscribe, words)) : Optional.empty();
   }
 
   /** Adds the spellings that a run lacks, as far as they fit, and says whether there were any. */

@@ -113,8 +113,8 @@ public record Tick(
 
   /**
    * This tick with only what changes who wants which posts: a plan record, or the widens and
-   * respells, and the subscribes that have a k, without their bodies. Every other record is empty.
-   * The checksums are still the whole tick's.
+   * respells, and the subscribes and revisions that have a k, without their bodies. Every other
+   * record is empty. The checksums are still the whole tick's.
    */
   public Tick outline() {
     if (isHeartbeat() || isPlan()) {
@@ -125,8 +125,10 @@ public record Tick(
         (_, bytes, at, size) -> {
           int kept =
               switch (Records.kind(bytes, at)) {
-                case Records.SUBSCRIBE ->
-                    Records.bringsKeywords(bytes, at) ? Records.bodyFrom(bytes, at) - at : 0;
+                case Records.SUBSCRIBE, Records.REVISE ->
+                    Records.bringsKeywords(bytes, at)
+                        ? Records.bodyFrom(bytes, Revision.searchAt(bytes, at)) - at
+                        : 0;
                 case Records.WIDEN, Records.RESPELL -> size;
                 default -> 0;
               };

@@ -127,6 +127,7 @@ final class Recalls {
         new Retrospect(
             watch.subscription,
             watch.copy.engine.subscribeOf(watch.subscription),
+            view.version(),
             watch.known == 0 ? recall.position : watch.known,
             recall.position,
             view.result()),

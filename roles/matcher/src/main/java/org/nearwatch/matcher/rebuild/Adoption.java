@@ -20,7 +20,8 @@ import org.nearwatch.storage.Stored;
  * Gives an engine the subscriptions with which a rebuilt group begins, from all shards at once.
  *
  * <p>The store answers about its present, which is at or past the group's birth. So each subscribe
- * that it gives was live at the birth, and any that it leaves out has ended by {@link #exactAt}.
+ * that it gives was live at the birth, and any that it leaves out has ended by {@link #exactAt}. It
+ * may have a later version than at the birth, but begins again at that one's revision.
  * Subscriptions do not affect each other, so all copies are equal from there on.
  */
 final class Adoption {

@@ -328,6 +328,7 @@ public final class Rebuilder {
     private boolean hasOwner(int record) {
       return batch.kind(record) == Records.SUBSCRIBE
           || batch.kind(record) == Records.RESPELL
+          || batch.kind(record) == Records.REVISE
           || batch.kind(record) == Records.UNSUBSCRIBE;
     }
 
@@ -359,10 +360,7 @@ public final class Rebuilder {
       engine.apply(batch, picks, picks.length);
     }
 
-    /**
-     * The part that a subscribe, a respell or an unsubscribe goes to. A seed may have one that
-     * reads lost.
-     */
+    /** The part that a record of one subscription goes to. A seed may have one that reads lost. */
     private @Nullable Part ownerOf(byte[] data, int at, long position) {
       SubscriptionKey key = Records.key(data, at, position);
       Group group = plan.locate(key);

@@ -137,7 +137,7 @@ class StorePastTest {
     byte[] subscribe = Records.subscribe(0, 0, 1, "lamp".getBytes(UTF_8), facts, new byte[4]);
     for (long to : positions) {
       past.recall(
-          new Retrospect(1, subscribe, 1, to, own),
+          new Retrospect(1, subscribe, 1, 1, to, own),
           result ->
               answers.add(
                   result == null

@@ -19,6 +19,7 @@ import org.nearwatch.core.plan.Losses;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Renewal;
+import org.nearwatch.core.record.Revision;
 import org.nearwatch.core.record.StandIn;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
@@ -143,7 +144,7 @@ public final class Contents {
           Key.SUBSCRIBE, gap.after() + 1, 0, gap.before() - 1, (position, _) -> lost.add(position));
     }
     for (long position : lost) {
-      remove(Records.SUBSCRIBE, position, () -> {});
+      removeSubscribe(position);
     }
   }
 
@@ -251,7 +252,7 @@ public final class Contents {
   /** Like {@link #add}, but older posts with its id stay live. */
   public void addBeside(long position, byte[] record) {
     tail.add(position, record);
-    count(Records.kind(record, 0), position, 1);
+    count(Run.kindOf(record, 0), position, 1);
     if (Records.kind(record, 0) == Records.SUBSCRIBE) {
       watcher.added(position, record);
     }
@@ -307,20 +308,44 @@ public final class Contents {
     }
   }
 
-  /**
-   * Removes the subscribe that an unsubscribe names. Like the matchers, it goes by the whole key,
-   * unless the record is damaged. A key is sealed, so its position suffices.
-   */
+  /** Removes the subscribe that an unsubscribe names. */
   public void unsubscribe(SubscriptionKey key) throws IOException {
+    if (hasSubscribe(key, _ -> true)) {
+      removeSubscribe(key.position());
+    }
+  }
+
+  private void removeSubscribe(long position) throws IOException {
+    Renewals.Found revision = renewals.of(position);
+    remove(Records.SUBSCRIBE, position, () -> {});
+    end(revision);
+  }
+
+  /** Adds a {@link Revision} in the place of any that its subscribe has, unless it is void. */
+  public void revise(long position, byte[] revision) throws IOException {
+    SubscriptionKey key = Records.key(revision, 0, position);
+    Renewals.Found older = renewals.of(key.position());
+    if (Revision.replaces(revision, 0, position, older == null ? key.position() : older.position())
+        && hasSubscribe(key, subscribe -> SubscribeFacts.spares(subscribe, 0) > 0)) {
+      addBeside(position, revision);
+      end(older);
+    }
+  }
+
+  /**
+   * Whether a live subscribe has a key, and passes a test. Like the matchers, it goes by the whole
+   * key, unless the record is damaged. A key is sealed, so its position suffices.
+   */
+  private boolean hasSubscribe(SubscriptionKey key, Predicate<byte[]> test) throws IOException {
     for (Run run : runs) {
       int doc = run.find(key.position());
       if (doc >= 0 && run.states.isLive(doc) && run.kind(doc) == Records.SUBSCRIBE) {
         byte[] record = recordIfSound(run, doc);
-        if (record == null || Records.key(record, 0, key.position()).equals(key)) {
-          remove(Records.SUBSCRIBE, key.position(), () -> {});
-        }
+        return record == null
+            || (Records.key(record, 0, key.position()).equals(key) && test.test(record));
       }
     }
+    return false;
   }
 
   private void count(byte kind, long position, int change) {

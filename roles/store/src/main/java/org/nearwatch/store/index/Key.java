@@ -10,7 +10,7 @@ import org.nearwatch.core.record.Terms;
 /** What records can be found by, other than their words. The order is part of the format. */
 enum Key {
   POSITION,
-  /** The hash of a post's id, or of the position that a renewal names; or {@link #ALERTING}. */
+  /** The hash of a post's id, or of the position that a note names; or {@link #ALERTING}. */
   ID,
   /** The time of day at which a post or a renewal expires. */
   EXPIRY,
@@ -30,8 +30,8 @@ enum Key {
   static final long ALERTING = NONE - 2;
 
   long of(long position, byte[] record) {
-    if (Records.kind(record, 0) == Records.NOTE) {
-      return ofRenewal(position, record);
+    if (Run.kindOf(record, 0) == Records.NOTE) {
+      return ofNote(position, record);
     }
     boolean isPost = Records.kind(record, 0) == Records.POST;
     return switch (this) {
@@ -47,11 +47,12 @@ enum Key {
     };
   }
 
-  private long ofRenewal(long position, byte[] renewal) {
+  private long ofNote(long position, byte[] note) {
+    boolean revises = note[0] == Records.REVISE;
     return switch (this) {
       case POSITION -> position;
-      case ID -> hash(Renewal.post(renewal, 0));
-      case EXPIRY -> Renewal.expiresAtMillis(renewal, 0);
+      case ID -> hash(revises ? Records.target(note, 0) : Renewal.post(note, 0));
+      case EXPIRY -> revises ? NONE : Renewal.expiresAtMillis(note, 0);
       case OWNER, SUBSCRIBE, PIN -> NONE;
     };
   }

@@ -49,7 +49,12 @@ final class PinScan {
     for (Hit hit : hits) {
       page.add(new Stored(hit.position(), hit.run().record(hit.doc())));
       bytes += page.getLast().record().length;
-      if (page.size() == PAGE_DOCS || bytes >= pageBytes) {
+      Renewals.Found revision = new Renewals(runs).of(hit.position());
+      if (revision != null) {
+        page.add(new Stored(revision.position(), revision.run().record(revision.doc())));
+        bytes += page.getLast().record().length;
+      }
+      if (page.size() >= PAGE_DOCS || bytes >= pageBytes) {
         return new Pins(page, new Pins.Cursor(hit.key(), hit.position()));
       }
     }

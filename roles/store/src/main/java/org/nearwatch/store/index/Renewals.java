@@ -10,7 +10,8 @@ import org.nearwatch.storage.Stored;
 
 /**
  * Finds the {@link Renewal} of a post. That is a doc of its own, which is live until the post is
- * removed or renewed again, and stands for the post in the table of expiries.
+ * removed or renewed again, and stands for the post in the table of expiries. A subscribe's latest
+ * revision is kept and found in the same way.
  */
 record Renewals(List<Run> runs) {
   /** A live renewal. */

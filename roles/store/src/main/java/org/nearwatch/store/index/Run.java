@@ -81,7 +81,13 @@ abstract sealed class Run permits Tail, IndexSegment {
 
   abstract byte[] record(int doc) throws IOException;
 
+  /** That of a post, of a subscribe, or of a note for a renewal or a revision. */
   abstract byte kind(int doc);
+
+  /** The {@link #kind} of a record's doc. */
+  static byte kindOf(byte[] data, int at) {
+    return data[at] == Records.REVISE ? Records.NOTE : Records.kind(data, at);
+  }
 
   /** A doc's key as the index has it, or 0 if that is damaged. It may read a whole table. */
   abstract long key(Key key, int doc);

@@ -43,7 +43,7 @@ final class SegmentWriter {
 
   /** Gives the doc's number. */
   int add(long position, byte[] record) throws IOException {
-    byte kind = Records.kind(record, 0);
+    byte kind = Run.kindOf(record, 0);
     addRow(position, kind, Records.latE7(record, 0), Records.lonE7(record, 0));
     out.next().raw(record, 0, record.length);
     if (kind == Records.POST) {

@@ -70,7 +70,7 @@ final class Tail extends Run {
       own.ids.add(Long.hashCode(keys(Key.ID).getLong(doc)), doc);
       firstExpiry = Math.min(firstExpiry, keys(Key.EXPIRY).getLong(doc));
     }
-    hasRenewals |= Records.kind(record, 0) == Records.NOTE;
+    hasRenewals |= kindOf(record, 0) == Records.NOTE;
   }
 
   /** The heap that it takes. */
@@ -119,7 +119,7 @@ final class Tail extends Run {
 
   @Override
   byte kind(int doc) {
-    return Records.kind(own.records.array(), own.offsets.getInt(doc));
+    return kindOf(own.records.array(), own.offsets.getInt(doc));
   }
 
   @Override
