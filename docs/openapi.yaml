@@ -1178,7 +1178,7 @@ components:
             additionalProperties: false
             properties:
               id: { type: string }
-              cause: { enum: [new, entered, drop] }
+              cause: { enum: [new, entered, drop, unknown] }
               distance_m: { type: number, minimum: 0 }
               owner: { $ref: "#/components/schemas/Name" }
               data: { description: "The search's own, if it has any." }

@@ -445,6 +445,7 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-stale-holder-refuses-scar](bug-stale-holder-refuses-scar.md): A holder with a stale copy never took a scarred one.
 - [bug-lost-finalize-lets-old-release-in](bug-lost-finalize-lets-old-release-in.md): After a lost finalize, 0.4.0 restored a backup and let renewed posts expire.
 - [bug-lost-subscribe-never-erased](bug-lost-subscribe-never-erased.md): A subscription that a forced recovery had lost was never erased.
+- [bug-unreadable-post-false-alert](bug-unreadable-post-false-alert.md): An equal put alerted if no store node could read the live post, or its renewal.
 - [bug-unreadable-post-cannot-leave](bug-unreadable-post-cannot-leave.md): A post that no store node could read could not be withdrawn, and did not expire.
 - [bug-restore-waits-for-lost-record](bug-restore-waits-for-lost-record.md): A restored cluster waited for records that could never come.
 - [bug-scarred-subscribe-stops-restore](bug-scarred-subscribe-stops-restore.md): An unreadable subscribe stops all results after a restore.

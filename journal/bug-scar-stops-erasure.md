@@ -4,7 +4,7 @@
 
 **Cause.** A [scarred segment](bug-unreadable-record-stops-shard.md) was never written anew, and was fetched whole.
 
-**Fix.** From format level 3 such a segment is rewritten alone, by the usual rules, and each unreadable record becomes a hole (`SpoiltDoc`). Its keys and postings are renumbered like any other's, and its place, attribute codes and id's digest are copied from the old index.
+**Fix.** From format level 3 such a segment is rewritten alone, by the usual rules, and each unreadable record becomes a hole (`SpoiltDoc`). Its keys, postings, place, attribute codes and digests are copied from the old index.
 If its row is bad too, its new box is widened to its old one, and a search that comes to it fails as before. Where its record would be, the file has a block with a wrong checksum, so mends, fetches, backups and restores see one more scar, and needed no change.
 
 | option | verdict |
@@ -22,15 +22,34 @@ If its row is bad too, its new box is widened to its old one, and a search that 
 
 **Tests.** `LastingDamageTest.theRemovedPostsBesideThemAreErased`, which now looks for the ids in the files of two nodes, and `ScarredSegmentTest`.
 
-**Still open.** If the scar reaches the index too, a hole's keys or words may be lost, and there is no rewrite (`soTheyAreIfTheIndexIsDamagedToo`). A fix is possible: make the index anew from the readable records, and let every search and lookup treat such a hole as one that may match.
+## When the index is damaged too
 
-Nothing shows that this cannot be done. It was not built, for want of time to prove it. From a reading of the code, this stands in the way:
+At first there was no rewrite if the scar reached the index, since the rewrite copied the old tables, and a segment could not say "unknown". A hole that is missing from a table reads as one that has no such key, so dropping lost entries would have turned a wait into a wrong result.
 
-- **A rewrite copies the index.** `Rewrite.write` renumbers the old tables and postings, so it fails at their first bad block. For readable records, `Key.of` and the word rules give all of that again. A hole's entries must come from the old blocks that are sound.
-- **A segment cannot say "unknown".** A hole that is missing from a table or from a word's postings reads as one that has no such key or word. So a rewrite that just dropped the lost entries would turn a wait into a wrong result.
-  The last line needs, for each hole, the range of keys or terms that each bad block covered. That is a change of format.
-- **Each reader must heed those ranges.** `Walk` must take the hole as a lead when a sought term is in one, and let it pass lost columns. Lookups by id and by owner, and the pages of subscribes, must fail when their key is in one. A lost expiry has no key to ask by, so the sweep must report it.
-- **A lost row and a lost entry in the table of positions leave a doc with no name.** It can then be neither removed nor borrowed, and `SegmentWriter` has no position to give it.
-- **The new scar would look smaller than the old.** `ShardCopy` lets a spare go only if no scar `reachesIndex`, which is worked out from the bad blocks. After the rewrite those are all holes, so the ranges must count too.
+**Fix.** A scarred segment's tables and postings are now always made anew from its records (`FreshIndex`). Only the holes' entries are read from the old index, entry by entry. Each run of bad entries gives a range of keys, between its sound neighbours.
+The last line keeps those ranges, with the holes that may lie in them (`IndexDoubts`), and a later rewrite inherits them.
 
-The smallest safe step is the first item alone: rewrite if every hole's row, keys, digest and columns are still readable, and no block of postings is bad. It needs no new format, but leaves the rest of the bug.
+| What was lost of a hole | Who heeds it |
+|---|---|
+| Postings, or terms | A search takes the hole as a lead if each of its demands can be met by the hole's known and doubted terms |
+| A column | The hole passes every filter |
+| A post's id | Its digest decides, for every id in the range |
+| A renewal's key | Whatever asks for the renewal of an earlier post in the range fails, as it did at the bad block |
+| A subscribe's owner, pin or mark of alerts | A page that meets the range fails |
+| An expiry | Nobody: the post stays until it is withdrawn or replaced, since it may have had no expiry. Before, the bad block stopped the sweep of all later posts |
+
+| option | verdict |
+|---|---|
+| Rewrite only if all of each hole's entries are readable | Needs no format, but one bad block of postings can hide any hole, so most of the leak stays |
+| One bit: "this hole may match anything" | One such hole would block every search without a radius, whatever its words |
+| File the hole under each lost term | No format either, but a bad block of the table of terms loses the terms themselves |
+| Gather the readable records in a `Tail`, and merge | Less code, but 112 bytes and one and a half records for each doc on the heap |
+| **Ranges** | Chosen. A bad block covers some 21 keys, so few askers are refused |
+
+The rewrite is due as soon as a scar reaches the index, since it also mends the tables for all readable records. Before, a copy stopped at the first removal that met the bad block. It is due again when a doubted hole has been borrowed.
+
+A spare is kept while the holder has a doubt. Lost digests did not count at first, and the test of spares caught that.
+
+**Tests.** `LastingDamageTest.soTheyAreIfTheIndexIsDamagedToo` was the known bug. `DamagedIndexTest` spoils each block of an index in turn, rewrites twice, and holds 600 questions, lookups and pages to the answers of the sound segment.
+
+**Not covered.** A mend finds no scar, and so nothing is rewritten, if the last line is lost, or both a live doc's row and its entry in the table of positions. Such a doc has no name, so its removal cannot be applied, and the shard stops.

@@ -225,7 +225,7 @@ export type Alert = {
      * The search's.
      */
     id: string;
-    cause: "new" | "entered" | "drop";
+    cause: "new" | "entered" | "drop" | "unknown";
     distance_m: number;
     owner?: string;
     /**
@@ -360,7 +360,7 @@ export type Watch = {
 /**
  * @typedef {object} Alert It is known by its `id` and its post's position, and may come again after an interruption.
  * @property {string} id The search's.
- * @property {"new" | "entered" | "drop"} cause
+ * @property {"new" | "entered" | "drop" | "unknown"} cause
  * @property {number} distance_m
  * @property {string} [owner]
  * @property {unknown} [data] The search's.

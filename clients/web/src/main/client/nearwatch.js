@@ -126,7 +126,7 @@ export { NearwatchError };
 /**
  * @typedef {object} Alert It is known by its `id` and its post's position, and may come again after an interruption.
  * @property {string} id The search's.
- * @property {"new" | "entered" | "drop"} cause
+ * @property {"new" | "entered" | "drop" | "unknown"} cause
  * @property {number} distance_m
  * @property {string} [owner]
  * @property {unknown} [data] The search's.

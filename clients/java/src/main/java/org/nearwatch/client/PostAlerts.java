@@ -28,7 +28,7 @@ public record PostAlerts(Match post, @Nullable Previous previous, List<Alert> al
   /**
    * The alert of one search, with its id, its owner and its data as JSON text.
    *
-   * @param cause {@code new}, {@code entered} or {@code drop}
+   * @param cause {@code new}, {@code entered}, {@code drop} or {@code unknown}
    */
   public record Alert(
       String id,

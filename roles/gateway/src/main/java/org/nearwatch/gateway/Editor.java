@@ -145,7 +145,7 @@ final class Editor {
   private Edit edit(
       Write.Draft draft, List<Stored> live, long readAt, boolean leads, long beganMillis) {
     byte[] post = draft.post();
-    if (post == null || live.size() != 1) {
+    if (post == null || live.size() != 1 || StandIn.is(live.getFirst().record())) {
       return replace(draft, live, readAt, leads);
     }
     Stored old = live.getFirst();
@@ -158,7 +158,7 @@ final class Editor {
         && (isEqual ? shortens : differInExpiryAlone(post, old.record()))) {
       // Matchers never hear of a renewal, so a record of theirs must not outlast its post.
       byte[] next = PostFacts.succeeding(post, old.position(), old.record());
-      return new Edit(readAt, draft.name(), leads, 0, List.of(remove(old, false)), next);
+      return new Edit(readAt, draft.name(), leads, 0, List.of(remove(old, post)), next);
     } else if (!isEqual) {
       return replace(draft, live, readAt, leads);
     }
@@ -187,24 +187,27 @@ final class Editor {
   /** Ends the live posts, even an equal one. */
   private Edit replace(Write.Draft draft, List<Stored> live, long readAt, boolean leads) {
     byte[] post = draft.post();
-    boolean withdraws = post == null;
     post = (post == null || live.isEmpty()) ? post : PostFacts.replacing(post);
     return new Edit(
         readAt,
         draft.name(),
         leads,
         0,
-        live.stream().map(old -> remove(old, withdraws)).toList(),
+        live.stream().map(old -> remove(old, draft.post())).toList(),
         post);
   }
 
-  private byte[] remove(Stored old, boolean withdraws) {
-    if (withdraws) {
+  /** {@code next} is null for a withdrawal. */
+  private byte[] remove(Stored old, byte @Nullable [] next) {
+    if (next == null) {
       return Removal.of(old.position(), old.record(), Removal.Reason.WITHDRAWN);
     }
+    // The new post may give back all that was lost of the old one, so that alerts need not guess.
+    boolean isKnown = StandIn.is(old.record()) && StandIn.isLike(old.record(), next);
+    byte[] post = isKnown ? next : old.record();
     return plan.get().level() >= Records.SEARCH_LEVEL
-        ? Removal.replaced(old.position(), old.record())
-        : Removal.of(old.position(), old.record(), Removal.Reason.REPLACED);
+        ? Removal.replaced(old.position(), post)
+        : Removal.of(old.position(), post, Removal.Reason.REPLACED);
   }
 
   /** One batch. Each run takes it from the first write without an outcome to an id that repeats. */

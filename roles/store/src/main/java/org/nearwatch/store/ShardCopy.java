@@ -333,7 +333,7 @@ final class ShardCopy {
   boolean isOnlyScarred() {
     return open != null
         && !scars().isEmpty()
-        && scars().stream().noneMatch(Scar::reachesIndex)
+        && scars().stream().allMatch(Scar::lacksOnlyRecords)
         && open.upkeep().scarsAreUpToDate()
         && bestCheckpoint() != null;
   }

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -237,7 +238,8 @@ class LastingDamageTest {
   void aSpareIsKeptIfTheHoldersLackTablesThatItHas() {
     damageTheOnlyCopy();
     addSecondNode();
-    rig.damage("s1", 0, 0.7);
+    // So much that it loses something of an unreadable post. The rest it would work out again.
+    IntStream.range(70, 85).forEach(percent -> rig.damage("s1", 0, percent / 100.0));
     rig.world.runFor(20_000);
     rig.join("s2", "a");
     rig.drain("s0");
@@ -315,9 +317,6 @@ class LastingDamageTest {
   }
 
   @Test
-  @KnownBug(
-      value = "only the index says what an unreadable post may match, so it cannot be made anew",
-      failsWith = "[removed posts in the files]")
   void soTheyAreIfTheIndexIsDamagedToo() throws IOException {
     damageTheOnlyCopy();
     List<Long> readable = readablePositions();

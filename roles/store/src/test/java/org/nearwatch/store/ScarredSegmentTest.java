@@ -17,6 +17,7 @@ import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Reach;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.StandIn;
+import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.storage.Question;
 import org.nearwatch.storage.Stored;
@@ -65,7 +66,9 @@ class ScarredSegmentTest {
     assertThat(contents.lookUpToEdit(TWIN)).map(Stored::position).containsExactly(position);
 
     assertThat(contents.lookUpToEdit(ID)).map(Stored::position).containsExactly(spoilt);
-    assertThat(contents.lookUpToEdit(ID)).map(Stored::record).containsExactly(StandIn.of(ID));
+    assertThat(contents.lookUpToEdit(ID))
+        .map(Stored::record)
+        .containsExactly(StandIn.of(ID, StandIn.likeness(post(ID), Bytes.sha256())));
     contents.add(++position, post(ID));
     assertThat(superseded()).containsExactly(spoilt);
   }

@@ -5,13 +5,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.nearwatch.alerts.client.AlertSink;
+import org.nearwatch.alerts.client.AlertStream;
+import org.nearwatch.alerts.protocol.Alert;
+import org.nearwatch.alerts.protocol.AlertFrame;
+import org.nearwatch.changes.protocol.Part;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Renewal;
+import org.nearwatch.core.record.SubscribeFacts;
+import org.nearwatch.core.record.Tags;
 import org.nearwatch.feed.Write;
 import org.nearwatch.testkit.SimDisk;
 
@@ -23,7 +33,10 @@ class UnreadablePostsTest {
   private final Bazaar bazaar =
       new Bazaar(
           settings ->
-              settings.with(Setting.RETENTION_BYTES, 0).with(Setting.RETRY_WINDOW_POSITIONS, 1000));
+              settings
+                  .with(Setting.RETENTION_BYTES, 0)
+                  .with(Setting.RETRY_WINDOW_POSITIONS, 1000)
+                  .with(Setting.ALERT_RETENTION_SECONDS, AlertRun.RETENTION_SECONDS));
   private final Subscription search = bazaar.subscribe(/* existing= */ false);
   private final long next = bazaar.write(Bazaar.lamp(1));
 
@@ -56,6 +69,100 @@ class UnreadablePostsTest {
     assertThat(bazaar.result(search)).containsExactly(next);
   }
 
+  @Test
+  void anEqualPutAlertsNobody() throws IOException {
+    subscribeToAlerts();
+    spoil(lamp());
+    long before = bazaar.feed.end();
+
+    long answer = put(lamp());
+
+    assertThat(causesAfter(before)).isEmpty();
+    assertThat(bazaar.result(search)).containsExactly(answer - 1);
+  }
+
+  @Test
+  void anotherPutAlertsWithNoWordOnWhatMatchedBefore() throws IOException {
+    subscribeToAlerts();
+    spoil(lamp());
+    long before = bazaar.feed.end();
+
+    put(Records.post(0, 0, "red lamp".getBytes(UTF_8), Traffic.bodyWithId("0", new byte[1])));
+
+    assertThat(causesAfter(before)).containsExactly(Alert.Reason.UNKNOWN);
+  }
+
+  @Test
+  void anEqualPutAlertsNobodyIfOnlyTheRenewalIsLost() throws IOException {
+    subscribeToAlerts();
+    long expiry = bazaar.world.wallMillis() + 600_000;
+    long position = put(PostFacts.expiring(lamp(), expiry)) - 1;
+    bazaar.awaitTrimmed(position);
+    put(PostFacts.expiring(lamp(), expiry + 1000));
+    spoilInTheStore(Arrays.copyOfRange(Renewal.of(position, ID, expiry + 1000), 0, 17));
+    long before = bazaar.feed.end();
+
+    put(PostFacts.expiring(lamp(), expiry + 2000));
+
+    assertThat(causesAfter(before)).isEmpty();
+    assertThat(bazaar.result(search)).containsExactly(position);
+  }
+
+  private long put(byte[] post) {
+    return bazaar.write(Write.keylessDraft(ID, post, post));
+  }
+
+  private void subscribeToAlerts() {
+    Tags tags = Tags.NONE.with(Tags.Tag.ALERT, new byte[0]);
+    byte[] none = {};
+    var facts = new SubscribeFacts(1, false, 1e-6, 1, new int[0], none, none, tags);
+    bazaar.write(
+        new Write(Records.subscribe(0, 0, 1, "lamp".getBytes(UTF_8), facts, new byte[4]), null));
+  }
+
+  private List<Alert.Reason> causesAfter(long position) {
+    Causes sink = new Causes();
+    bazaar.cluster.alerts(bazaar.gateway, position, Part.WHOLE, sink);
+    long end = bazaar.feed.end();
+    bazaar.await("the alerts", () -> sink.progress >= end);
+    return sink.causes;
+  }
+
+  private final class Causes implements AlertSink {
+    final List<Alert.Reason> causes = new ArrayList<>();
+    long progress;
+
+    @Override
+    public void started(AlertStream stream) {}
+
+    @Override
+    public void alerts(List<AlertFrame.Event> events, Runnable taken) {
+      events.forEach(event -> event.alerts().forEach(alert -> causes.add(alert.reason())));
+      bazaar.cluster.gateway(bazaar.gateway).loop().execute(taken);
+    }
+
+    @Override
+    public void progress(long position, Runnable taken) {
+      progress = position;
+      bazaar.cluster.gateway(bazaar.gateway).loop().execute(taken);
+    }
+
+    @Override
+    public void refused(String reason) {
+      throw new AssertionError(reason);
+    }
+
+    @Override
+    public void busy(String reason) {
+      refused(reason);
+    }
+
+    @Override
+    public void gone(long oldest) {
+      refused("gone");
+    }
+  }
+
   private static byte[] lamp() {
     return Records.post(
         0, 0, "lamp".getBytes(UTF_8), Traffic.bodyWithId("0", SPOILT.getBytes(UTF_8)));
@@ -65,13 +172,18 @@ class UnreadablePostsTest {
     // So that it has a block to itself, but for other lamps that are far away.
     bazaar.awaitTrimmed(next);
     long position = bazaar.write(new Write(post, ID));
-    bazaar.awaitTrimmed(position);
+    spoilInTheStore(SPOILT.getBytes(UTF_8));
+    assertThat(bazaar.result(search)).containsExactly(position);
+  }
+
+  private void spoilInTheStore(byte[] bytes) throws IOException {
+    bazaar.awaitTrimmed(bazaar.feed.end());
     List<NodeSpec> stores = bazaar.cluster.all(Role.STORE);
     stores.forEach(store -> bazaar.cluster.machine(store).kill());
     for (NodeSpec store : stores) {
       SimDisk disk = bazaar.cluster.machine(store).disk();
       for (String file : disk.list()) {
-        int at = new String(disk.readAll(file), ISO_8859_1).indexOf(SPOILT);
+        int at = new String(disk.readAll(file), ISO_8859_1).indexOf(new String(bytes, ISO_8859_1));
         for (int bit = 0; at >= 0 && bit < 4; bit++) {
           disk.flipBit(file, at, bit);
         }
@@ -81,6 +193,5 @@ class UnreadablePostsTest {
     stores.forEach(bazaar.cluster::start);
     bazaar.await("the scar", () -> bazaar.problems().toString().contains("no node can read"));
     bazaar.world.runFor(10_000);
-    assertThat(bazaar.result(search)).containsExactly(position);
   }
 }

@@ -126,6 +126,8 @@ final class AlertSearch {
       return null;
     } else if (previous == null) {
       return Alert.Reason.NEW;
+    } else if (previous.isBlind()) {
+      return Alert.Reason.UNKNOWN;
     } else if (!matches(previous)) {
       return Alert.Reason.ENTERED;
     }

@@ -38,11 +38,12 @@ final class JudgedPost {
       attributesTo = Records.bodyFrom(next, 0);
     }
     Sphere.unitVector(Records.latE7(next, 0), Records.lonE7(next, 0), vector, 0);
-    if (StandIn.isBlindRemove(next, 0)) {
-      // Nobody can read the old post, so it matches nothing, and its replacement is news.
-      Arrays.fill(vector, Double.NaN);
-    }
     return this;
+  }
+
+  /** Whether it is the remove of a post that no node can read. */
+  boolean isBlind() {
+    return StandIn.isBlindRemove(record, 0);
   }
 
   /** The distinct terms under which searches may wait for a post. Valid until the next call. */

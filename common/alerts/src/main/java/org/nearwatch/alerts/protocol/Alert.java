@@ -26,7 +26,9 @@ public record Alert(SubscriptionKey key, byte[] owner, byte[] data, Reason reaso
     /** It replaced one that does not match. */
     ENTERED,
     /** It replaced one that matches too, and has a lower value. */
-    DROP
+    DROP,
+    /** It replaced a different one that no node can read, and so may have entered or dropped. */
+    UNKNOWN
   }
 
   /** The part that all of a search's alerts share. */

@@ -115,7 +115,7 @@ class AlertFinderTest {
     assertThat(reasons(ofOther, PostFacts.succeeding(cheaper, 6, cheaper), Records.note()))
         .as("a renewal that has gained spellings")
         .isEmpty();
-    assertThat(reasons(blind, cheaper, Records.note())).containsExactly(Alert.Reason.ENTERED);
+    assertThat(reasons(blind, cheaper, Records.note())).containsExactly(Alert.Reason.UNKNOWN);
   }
 
   @Test

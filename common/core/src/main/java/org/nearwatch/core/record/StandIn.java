@@ -1,6 +1,8 @@
 package org.nearwatch.core.record;
 
+import java.security.MessageDigest;
 import java.util.Arrays;
+import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.WireWriter;
 
 /**
@@ -11,6 +13,8 @@ import org.nearwatch.core.wire.WireWriter;
 public final class StandIn {
   public static final int LEVEL = 2;
 
+  public static final int LIKENESS_BYTES = 16;
+
   private static final byte[] WORDS = {'@', '*'};
 
   /** A gateway reads it as a body of the first version, with no text. */
@@ -20,18 +24,53 @@ public final class StandIn {
 
   /** The id is empty if it is not known. */
   public static byte[] of(byte[] id) {
+    return of(id, new byte[0]);
+  }
+
+  /** One that ends with the post's {@link #likeness}. */
+  public static byte[] of(byte[] id, byte[] likeness) {
     WireWriter body = new WireWriter();
     if (id.length == 0) {
       body.u8(BODY_HEAD);
     } else {
       body.u8(BODY_HEAD | Records.BODY_HAS_ID).bytes(id);
     }
-    return Records.post(0, 0, WORDS, body.toBytes());
+    return Records.post(0, 0, WORDS, body.raw(likeness, 0, likeness.length).toBytes());
+  }
+
+  /**
+   * A digest of all that a search or a remove has to do with: a post's place, words and attributes.
+   *
+   * @param sha a SHA-256 that has taken nothing yet
+   */
+  public static byte[] likeness(byte[] post, MessageDigest sha) {
+    int words = Records.wordsFrom(post, 0);
+    int wordBytes = Records.wordsTo(post, 0) - words;
+    int attributes = PostFacts.attributesFrom(post, 0);
+    var head = new WireWriter(3 * Integer.BYTES);
+    head.i32(Records.latE7(post, 0)).i32(Records.lonE7(post, 0)).i32(wordBytes);
+    sha.update(head.array(), 0, head.size());
+    sha.update(post, words, wordBytes);
+    sha.update(post, attributes, Records.bodyFrom(post, 0) - attributes);
+    return Arrays.copyOf(sha.digest(), LIKENESS_BYTES);
+  }
+
+  public static boolean is(byte[] post) {
+    return hasWords(post, 0);
+  }
+
+  /** Whether the post that it stands for has the same remove as this one. */
+  public static boolean isLike(byte[] standIn, byte[] post) {
+    byte[] id = Records.id(post, 0, post.length);
+    return Arrays.equals(standIn, of(id, likeness(post, Bytes.sha256())));
   }
 
   public static boolean isBlindRemove(byte[] data, int at) {
-    return data[at] == Records.REMOVE
-        && Arrays.equals(
-            data, Records.wordsFrom(data, at), Records.wordsTo(data, at), WORDS, 0, WORDS.length);
+    return data[at] == Records.REMOVE && hasWords(data, at);
+  }
+
+  private static boolean hasWords(byte[] data, int at) {
+    return Arrays.equals(
+        data, Records.wordsFrom(data, at), Records.wordsTo(data, at), WORDS, 0, WORDS.length);
   }
 }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
@@ -152,7 +153,7 @@ public final class Contents {
   public int level() {
     return IndexSegment.level(
         runs.stream().anyMatch(run -> run.hasRenewals),
-        segments(runs).stream().anyMatch(IndexSegment::hasIdDigests));
+        segments(runs).stream().anyMatch(IndexSegment::hasDigests));
   }
 
   /**
@@ -211,6 +212,9 @@ public final class Contents {
             }
             return true;
           });
+      for (int doc : run.unfiled(Records.POST, Key.ID, hash, hash)) {
+        found.add(new Doc(run, doc));
+      }
     }
     return found;
   }
@@ -388,23 +392,25 @@ public final class Contents {
     return found;
   }
 
-  /** The same, or stand-ins for all if no node can read one of them, or its renewal. */
+  /** The same, with a {@link StandIn} for one that no node can read. */
   public List<Stored> lookUpToEdit(byte[] id) throws IOException {
-    try {
-      return lookUp(id);
-    } catch (IOException e) {
-      LongList live = new LongArrayList();
-      for (Doc post : postsWith(id)) {
-        live.add(post.position());
-      }
-      for (long post : live) {
-        Renewals.Found renewal = renewals.of(post);
-        if (isScarred.test(post) || (renewal != null && isScarred.test(renewal.position()))) {
-          return live.longStream().mapToObj(each -> new Stored(each, StandIn.of(id))).toList();
+    List<Stored> found = new ArrayList<>();
+    for (Doc post : postsWith(id)) {
+      long position = post.position();
+      byte[] record;
+      try {
+        record = post.run.record(post.number);
+      } catch (IOException e) {
+        if (!isScarred.test(position)) {
+          throw e;
         }
+        byte[] digests = Objects.requireNonNull(post.run.digests(post.number));
+        found.add(new Stored(position, StandIn.of(id, PostDigests.likeness(digests))));
+        continue;
       }
-      throw e;
+      found.add(renewals.applyUnlessScarred(new Stored(position, record), isScarred));
     }
+    return found;
   }
 
   /**
@@ -601,7 +607,8 @@ public final class Contents {
       boolean isDue =
           share <= WORTH_KEEPING
               || (share < 1 && isOld.test(segment.writtenAtMillis))
-              || (level >= IdDigests.LEVEL && !segment.hasIdDigests());
+              || (level >= PostDigests.LEVEL && !segment.hasDigests())
+              || (scar != null && (scar.reachesIndex() || segment.canSettleADoubt()));
       if (isDue && (scar == null || scar.allowsRewrite(level))) {
         return new Rewrite(runs.subList(i, i + 1), level, scar);
       }

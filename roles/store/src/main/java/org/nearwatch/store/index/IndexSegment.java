@@ -1,8 +1,8 @@
 package org.nearwatch.store.index;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,6 +13,7 @@ import org.nearwatch.core.io.DiskFile;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.FormatLevel;
+import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.storage.Stored;
 
@@ -25,11 +26,11 @@ import org.nearwatch.storage.Stored;
  *   each doc, a <em>row</em>:  offset of the record:4  lat:4  lon:4  position:8
  *   where the records end:4
  *   for each {@link Key}, a {@link KeyTable} of the docs that have one, by key and position
- *   [the {@link IdDigests}]
+ *   [the {@link PostDigests}]
  *   the {@link TermPostings}
  *   the {@link CodeColumns}
  *   format  time  docs  first and last position  offset of rows  tables  words  columns  boxes  ids
- *       which docs are subscribes  [which are renewals  [digests]]
+ *       which docs are subscribes  [which are renewals  [digests  [{@link IndexDoubts}]]]
  *   the length of that last line:4
  * </pre>
  */
@@ -39,7 +40,7 @@ final class IndexSegment extends Run {
 
   /** Its version goes by what it has, since a store outlives a finalize that the log loses. */
   static final Format FORMAT =
-      new Format("nearwatch-segment", 1).raisedAt(RENEWALS_LEVEL).raisedAt(IdDigests.LEVEL);
+      new Format("nearwatch-segment", 1).raisedAt(RENEWALS_LEVEL).raisedAt(PostDigests.LEVEL);
 
   static final int ROW_BYTES = 20;
   static final int PLACE = 4;
@@ -56,6 +57,7 @@ final class IndexSegment extends Run {
   final BoxTree boxes;
   final CodeColumns columns;
   final TermPostings words;
+  final IndexDoubts doubts;
 
   /** Set before any other thread has the segment. */
   Grafts grafts = Grafts.NONE;
@@ -73,7 +75,7 @@ final class IndexSegment extends Run {
   private final BitSet subscribes;
   private final BitSet renewals;
 
-  private final @Nullable IdDigests idDigests;
+  private final @Nullable PostDigests digests;
 
   private record Rescue(Key key, int firstDoc) {}
 
@@ -109,22 +111,23 @@ final class IndexSegment extends Run {
     subscribes = BitSet.valueOf(footer.longs());
     renewals = footer.hasMore() ? BitSet.valueOf(footer.longs()) : new BitSet();
     hasRenewals = !renewals.isEmpty();
-    idDigests = footer.hasMore() ? new IdDigests(footer.varlong()) : null;
+    digests = footer.hasMore() ? new PostDigests(footer.varlong()) : null;
+    doubts = footer.hasMore() ? IndexDoubts.read(footer) : new IndexDoubts();
     states = States.allLive(size);
   }
 
-  static int level(boolean hasRenewals, boolean hasIdDigests) {
-    return hasIdDigests ? IdDigests.LEVEL : hasRenewals ? RENEWALS_LEVEL : FormatLevel.FIRST;
+  static int level(boolean hasRenewals, boolean hasDigests) {
+    return hasDigests ? PostDigests.LEVEL : hasRenewals ? RENEWALS_LEVEL : FormatLevel.FIRST;
   }
 
-  boolean hasIdDigests() {
-    return idDigests != null;
+  boolean hasDigests() {
+    return digests != null;
   }
 
-  /** That of a post, if it is known. */
-  byte @Nullable [] idDigest(int doc) throws IOException {
+  @Override
+  byte @Nullable [] digests(int doc) throws IOException {
     int others = subscribes.get(0, doc).cardinality() + renewals.get(0, doc).cardinality();
-    return idDigests == null ? null : idDigests.read(in, doc - others);
+    return digests == null ? null : digests.read(in, doc - others);
   }
 
   @Override
@@ -133,11 +136,39 @@ final class IndexSegment extends Run {
       return super.hasId(doc, id, onDamage);
     } catch (IOException e) {
       onDamage.accept(e);
-      byte[] digest = idDigest(doc);
-      if (digest == null) {
+      byte[] known = digests(doc);
+      if (known == null) {
         throw e;
       }
-      return Arrays.equals(digest, IdDigests.of(id));
+      return PostDigests.haveId(known, id);
+    }
+  }
+
+  KeyTable table(Key key) {
+    return tables[key.ordinal()];
+  }
+
+  @Override
+  int[] unfiled(byte kind, Key key, long least, long most) {
+    Doubt doubt = doubts.of(key);
+    return doubt.meets(least, most)
+        ? doubt.docs().intStream().filter(doc -> states.isLive(doc) && kind(doc) == kind).toArray()
+        : IntArrays.EMPTY_ARRAY;
+  }
+
+  /** Whether it has borrowed a record of which its index has lost something. */
+  boolean canSettleADoubt() {
+    return doubts.docs().anyMatch(doc -> grafts.of(doc) != null);
+  }
+
+  /** Subscribes are visited in order, so one whose place is not known stops the visit. */
+  private void requireAllSubscribes(Key key, long least, long most) throws IOException {
+    for (int doc : unfiled(Records.SUBSCRIBE, key, least, most)) {
+      long own = key.of(position(doc), record(doc));
+      if (own >= least && own <= most) {
+        throw new DamageException(
+            file.name(), 0, 0, new MalformedException("its index lacks a borrowed subscribe"));
+      }
     }
   }
 
@@ -245,6 +276,9 @@ final class IndexSegment extends Run {
 
   @Override
   void visit(Key key, long least, long after, long most, Visitor visitor) throws IOException {
+    if (key != Key.ID || least == Key.ALERTING) {
+      requireAllSubscribes(key, least, most);
+    }
     if (key == Key.ID && !ids.mayHave(least)) {
       return;
     }

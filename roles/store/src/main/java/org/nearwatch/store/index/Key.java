@@ -57,6 +57,15 @@ enum Key {
     };
   }
 
+  /** Whether a record of this kind can have it. */
+  boolean fits(byte kind) {
+    return switch (this) {
+      case POSITION, ID -> true;
+      case EXPIRY -> kind != Records.SUBSCRIBE;
+      case OWNER, SUBSCRIBE, PIN -> kind == Records.SUBSCRIBE;
+    };
+  }
+
   static long hash(long position) {
     return Terms.mix(position) & ~1L;
   }

@@ -18,6 +18,11 @@ record KeyTable(long start, int size, long[] fences) {
   private static final int ENTRY_BYTES = 12;
   private static final int ENTRIES_A_FENCE = 64;
 
+  /** Receives entries. */
+  interface Visitor {
+    void visit(long key, int value);
+  }
+
   /** Takes entries in order, while nothing else is written. */
   static final class Writer {
     private final BlockWriter out;
@@ -68,6 +73,29 @@ record KeyTable(long start, int size, long[] fences) {
       }
     }
     return keys;
+  }
+
+  /** Gives the entries that are not spoilt, and adds the ranges in which the others lie. */
+  void salvage(BlockInput in, Visitor visitor, Doubt lost) throws IOException {
+    long least = Long.MIN_VALUE;
+    boolean lacks = false;
+    for (int entry = 0; entry < size; entry++) {
+      try {
+        long key = key(in, entry);
+        visitor.visit(key, value(in, entry));
+        if (lacks) {
+          lost.addRange(least, key);
+        }
+        least = key;
+        lacks = false;
+      } catch (DamageException e) {
+        SpoiltDoc.requireSpoilt(e);
+        lacks = true;
+      }
+    }
+    if (lacks) {
+      lost.addRange(least, Long.MAX_VALUE);
+    }
   }
 
   /** The first entry whose key is no less than this, or the size. */

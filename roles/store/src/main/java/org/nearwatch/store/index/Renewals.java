@@ -2,6 +2,7 @@ package org.nearwatch.store.index;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
@@ -17,7 +18,7 @@ record Renewals(List<Run> runs) {
   /** A live renewal. */
   record Found(Run run, int doc, long position) {}
 
-  /** It reads no record, so a damaged one does not stop the feed. */
+  /** It reads no record unless its key is lost, so a damaged one does not stop the feed. */
   @Nullable Found of(long post) throws IOException {
     long hash = Key.hash(post);
     for (Run run : runs) {
@@ -35,6 +36,13 @@ record Renewals(List<Run> runs) {
       }
       if (live[0] >= 0) {
         return new Found(run, live[0], run.position(live[0]));
+      }
+    }
+    for (Run run : runs) {
+      for (int doc : run.unfiled(Records.NOTE, Key.ID, hash, hash)) {
+        if (run.position(doc) > post && Renewal.post(run.record(doc), 0) == post) {
+          return new Found(run, doc, run.position(doc));
+        }
       }
     }
     return null;
@@ -64,6 +72,22 @@ record Renewals(List<Run> runs) {
     boolean hasMoved = expiry != PostFacts.expiresAtMillis(post.record(), 0);
     byte[] record = hasMoved ? PostFacts.expiring(post.record(), expiry) : post.record();
     return new Stored(post.position(), record, renewal.position);
+  }
+
+  /**
+   * The same for an edit. If no node can read the renewal, the post has its first expiry, so that
+   * an equal put renews it again.
+   */
+  Stored applyUnlessScarred(Stored post, LongPredicate isScarred) throws IOException {
+    try {
+      return applyTo(post);
+    } catch (IOException e) {
+      Found renewal = of(post.position());
+      if (renewal == null || !isScarred.test(renewal.position)) {
+        throw e;
+      }
+      return new Stored(post.position(), post.record(), renewal.position);
+    }
   }
 
   /** Whether a doc's entry in the table of expiries still holds. */

@@ -76,30 +76,17 @@ public final class Rewrite {
       return;
     }
     carried = States.allLive(size);
-    List<Run.Pass> passes = new ArrayList<>();
+    runs.forEach(run -> numbers.add(new int[run.size()]));
     long length;
     try (DiskFile file = disk.open(name)) {
-      for (Run run : runs) {
-        passes.add(run.pass(disk));
-        numbers.add(new int[run.size()]);
-      }
       BlockWriter out = new BlockWriter(file, salt);
       SegmentWriter writer = new SegmentWriter(out, size, formatLevel);
       if (scar == null) {
-        copyDocs(passes.stream().map(Run.Pass::docs).toList(), writer);
+        merge(disk, writer, wallMillis);
       } else {
-        copyDocsAround(scar, disk, writer);
+        copyAround(scar, disk, writer, wallMillis);
       }
-      writer.finish(
-          wallMillis,
-          key ->
-              renumbered(run -> table(passes.get(run), states.get(run), key), key == Key.POSITION),
-          renumbered(run -> passes.get(run).postings(), /* removedToo= */ true));
       length = out.length();
-    } finally {
-      for (Run.Pass pass : passes) {
-        pass.close();
-      }
     }
     SegmentFile written = new SegmentFile(name, salt, length);
     scar = scar == null ? null : Scar.of(written, scar.positions(), disk);
@@ -108,6 +95,26 @@ public final class Rewrite {
 
   private int kept(int run) {
     return runs.get(run).size() - states.get(run).gone();
+  }
+
+  private void merge(Disk disk, SegmentWriter writer, long wallMillis) throws IOException {
+    List<Run.Pass> passes = new ArrayList<>();
+    try {
+      for (Run run : runs) {
+        passes.add(run.pass(disk));
+      }
+      copyDocs(passes.stream().map(Run.Pass::docs).toList(), writer);
+      writer.finish(
+          wallMillis,
+          key ->
+              renumbered(run -> table(passes.get(run), states.get(run), key), key == Key.POSITION),
+          renumbered(run -> passes.get(run).postings(), /* removedToo= */ true),
+          new IndexDoubts());
+    } finally {
+      for (Run.Pass pass : passes) {
+        pass.close();
+      }
+    }
   }
 
   private void copyDocs(List<Run.Docs> parts, SegmentWriter writer) throws IOException {
@@ -119,10 +126,12 @@ public final class Rewrite {
   }
 
   /** Only a record that every node was asked for, or one that has been removed, becomes a hole. */
-  private void copyDocsAround(Scar known, Disk disk, SegmentWriter writer) throws IOException {
+  private void copyAround(Scar known, Disk disk, SegmentWriter writer, long wallMillis)
+      throws IOException {
     IndexSegment own = IndexSegment.open(disk, known.file());
     own.grafts = Contents.segments(runs).getFirst().grafts;
     States old = states.getFirst();
+    FreshIndex index = new FreshIndex(own, old, kept(0));
     try {
       for (int doc = 0; doc < own.size(); doc++) {
         if (old.isGone(doc)) {
@@ -130,15 +139,23 @@ public final class Rewrite {
           continue;
         }
         long position = own.position(doc);
+        byte[] record = null;
         try {
-          number(0, doc, writer.add(position, own.record(doc)));
+          record = own.record(doc);
         } catch (DamageException e) {
           if (!SpoiltDoc.isSpoilt(e) || (old.isLive(doc) && !known.positions().has(position))) {
             throw e;
           }
-          number(0, doc, writer.add(position, SpoiltDoc.at(own, doc)));
         }
+        int next =
+            record == null
+                ? writer.add(position, SpoiltDoc.at(own, doc), index.doubts)
+                : writer.add(position, record);
+        number(0, doc, next);
+        index.add(doc, next, position, record);
       }
+      index.salvage();
+      writer.finish(wallMillis, index::table, index.postings(), index.doubts);
     } finally {
       own.close();
     }

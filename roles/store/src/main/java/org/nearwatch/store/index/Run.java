@@ -1,9 +1,11 @@
 package org.nearwatch.store.index;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.record.Records;
 
@@ -100,6 +102,19 @@ abstract sealed class Run permits Tail, IndexSegment {
   boolean hasId(int doc, byte[] id, Consumer<IOException> onDamage) throws IOException {
     byte[] post = record(doc);
     return Arrays.equals(Records.id(post, 0, post.length), id);
+  }
+
+  /** A post's {@link PostDigests}, if it has them. */
+  byte @Nullable [] digests(int doc) throws IOException {
+    return null;
+  }
+
+  /**
+   * The live docs of a kind that may have a key in a range, though {@link #visit} does not give
+   * them. See {@link IndexDoubts}.
+   */
+  int[] unfiled(byte kind, Key key, long least, long most) {
+    return IntArrays.EMPTY_ARRAY;
   }
 
   /** The doc at a position, in whatever state, or -1. */

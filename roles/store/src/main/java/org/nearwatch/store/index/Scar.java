@@ -14,10 +14,16 @@ import org.nearwatch.core.io.DiskFile;
  * @param blocks those that are bad
  * @param positions of the live records that no node can read
  * @param reachesIndex whether a bad block has more than records and rows, and so may hide others
+ * @param hasDoubts whether the index was made from such a one, and has lost something of a hole
  * @param mayPass whether the disk refused to read a bad block, which may be sound
  */
 public record Scar(
-    SegmentFile file, BitSet blocks, Stretches positions, boolean reachesIndex, boolean mayPass) {
+    SegmentFile file,
+    BitSet blocks,
+    Stretches positions,
+    boolean reachesIndex,
+    boolean hasDoubts,
+    boolean mayPass) {
   /** It blocks. */
   public static Scar of(SegmentFile file, Stretches positions, Disk disk) throws IOException {
     BitSet blocks = new BitSet();
@@ -35,12 +41,17 @@ public record Scar(
     IndexSegment segment = IndexSegment.open(disk, file);
     segment.close();
     boolean reachesIndex = blocks.length() > segment.firstBlockOfIndex();
-    return new Scar(file, blocks, positions, reachesIndex, mayPass);
+    return new Scar(file, blocks, positions, reachesIndex, segment.doubts.areAny(), mayPass);
   }
 
   /** Whether its segment can be written anew at a format level, with nothing given up. */
   boolean allowsRewrite(int level) {
-    return level >= SpoiltDoc.LEVEL && !reachesIndex && !mayPass;
+    return level >= SpoiltDoc.LEVEL && !mayPass;
+  }
+
+  /** Whether another copy that lacks the same records can know no more than this one. */
+  public boolean lacksOnlyRecords() {
+    return !reachesIndex && !hasDoubts;
   }
 
   /** Whether a read that failed was bound to, for this scar. */

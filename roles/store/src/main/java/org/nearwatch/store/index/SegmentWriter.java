@@ -23,7 +23,7 @@ final class SegmentWriter {
   private final BitSet renewals = new BitSet();
   private final ColumnWriter columns = new ColumnWriter();
   private final double[] vector = new double[3];
-  private final IdDigests.@Nullable Writer idDigests;
+  private final PostDigests.@Nullable Writer digests;
   private int docs;
 
   /** Gives a table's entries, with the docs' new numbers. */
@@ -32,7 +32,7 @@ final class SegmentWriter {
   }
 
   SegmentWriter(BlockWriter out, int size, int formatLevel) {
-    idDigests = formatLevel >= IdDigests.LEVEL ? new IdDigests.Writer() : null;
+    digests = formatLevel >= PostDigests.LEVEL ? new PostDigests.Writer() : null;
     this.out = out;
     this.size = size;
     offsets = new int[size];
@@ -48,15 +48,15 @@ final class SegmentWriter {
     out.next().raw(record, 0, record.length);
     if (kind == Records.POST) {
       AttributeCodes.forEach(record, columns.of(docs));
-      if (idDigests != null) {
-        idDigests.addId(Records.id(record, 0, record.length));
+      if (digests != null) {
+        digests.addPost(record);
       }
     }
     return docs++;
   }
 
   /** The same for one that has no record. */
-  int add(long position, SpoiltDoc hole) throws IOException {
+  int add(long position, SpoiltDoc hole, IndexDoubts doubts) throws IOException {
     IndexSegment old = hole.from();
     byte kind = old.kind(hole.doc());
     addRow(position, kind, hole.latE7(), hole.lonE7());
@@ -67,8 +67,12 @@ final class SegmentWriter {
       if (hole.latE7() == SpoiltDoc.NOWHERE) {
         boxes.add(docs, old.boxes, old.boxes.leafOf(hole.doc()), position);
       }
-      old.columns.forEachCode(hole.doc(), old.cursor(), columns.of(docs));
-      Objects.requireNonNull(idDigests).add(old.idDigest(hole.doc()));
+      if (!hole.giveCodes(columns.of(docs))) {
+        doubts.ofCodes().docs().add(docs);
+      }
+      if (!hole.giveDigests(Objects.requireNonNull(digests))) {
+        doubts.ofDigests().docs().add(docs);
+      }
     }
     return docs++;
   }
@@ -87,9 +91,10 @@ final class SegmentWriter {
     }
   }
 
-  void finish(long wallMillis, Tables tables, Sorted postings) throws IOException {
+  void finish(long wallMillis, Tables tables, Sorted postings, IndexDoubts doubts)
+      throws IOException {
     LongSummaryStatistics range = Arrays.stream(positions).summaryStatistics();
-    int level = IndexSegment.level(!renewals.isEmpty(), idDigests != null);
+    int level = IndexSegment.level(!renewals.isEmpty(), digests != null);
     WireWriter footer = IndexSegment.FORMAT.at(level).write(new WireWriter()).i64(wallMillis);
     int rows = Math.toIntExact(out.length());
     footer.varint(size).varint(range.getMin()).varint(range.getMax()).varint(rows);
@@ -101,7 +106,7 @@ final class SegmentWriter {
     for (Key key : Key.ALL) {
       writeTable(tables.of(key), key == Key.ID ? ids : null, footer);
     }
-    long digestsStart = idDigests == null ? 0 : idDigests.finish(out);
+    long digestsStart = digests == null ? 0 : digests.finish(out);
     TermPostings.write(postings, out, footer);
     columns.finish(size, out, footer);
     boxes.write(footer);
@@ -112,8 +117,11 @@ final class SegmentWriter {
       kinds = renewals.toLongArray();
       footer.longs(kinds, kinds.length);
     }
-    if (idDigests != null) {
+    if (digests != null) {
       footer.varint(digestsStart);
+    }
+    if (doubts.areAny()) {
+      doubts.write(footer);
     }
     out.next().raw(footer.array(), 0, footer.size()).i32(footer.size());
     out.finish();

@@ -1,6 +1,7 @@
 package org.nearwatch.store.index;
 
 import java.io.IOException;
+import org.nearwatch.core.record.AttributeCodes;
 import org.nearwatch.core.wire.MalformedException;
 
 /**
@@ -23,10 +24,38 @@ record SpoiltDoc(IndexSegment from, int doc, int latE7, int lonE7) {
       BlockInput row = from.place(from.cursor(), doc);
       return new SpoiltDoc(from, doc, row.readInt(), row.readInt());
     } catch (DamageException e) {
-      if (!isSpoilt(e)) {
-        throw e;
-      }
+      requireSpoilt(e);
       return new SpoiltDoc(from, doc, NOWHERE, 0);
+    }
+  }
+
+  /** Gives its digests, or unknown ones, and says whether those were all that it had. */
+  boolean giveDigests(PostDigests.Writer to) throws IOException {
+    try {
+      to.add(from.digests(doc));
+      return true;
+    } catch (DamageException e) {
+      requireSpoilt(e);
+      to.add(null);
+      return false;
+    }
+  }
+
+  /** Gives the codes of its attributes, and says whether those were all. */
+  boolean giveCodes(AttributeCodes.Visitor visitor) throws IOException {
+    try {
+      from.columns.forEachCode(doc, from.cursor(), visitor);
+      return true;
+    } catch (DamageException e) {
+      requireSpoilt(e);
+      return false;
+    }
+  }
+
+  /** Nothing is given up for a failure that may pass. */
+  static void requireSpoilt(DamageException failure) throws DamageException {
+    if (!isSpoilt(failure)) {
+      throw failure;
     }
   }
 

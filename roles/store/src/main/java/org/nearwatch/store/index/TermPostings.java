@@ -104,6 +104,36 @@ record TermPostings(KeyTable terms, long start, int docs) {
         : new Postings(in, 0, 0);
   }
 
+  /** Gives the postings that are not spoilt, and adds the ranges of the terms that lack any. */
+  void salvage(BlockInput forTerms, BlockInput forPostings, KeyTable.Visitor visitor, Doubt lost)
+      throws IOException {
+    long least = Long.MIN_VALUE;
+    boolean lacks = false;
+    for (int entry = 0; entry + 1 < terms.size(); entry++) {
+      try {
+        long term = terms.key(forTerms, entry);
+        if (lacks && least < term) {
+          lost.addRange(least, term - 1);
+        }
+        least = term;
+        lacks = false;
+        var own =
+            new Postings(
+                forPostings, terms.value(forTerms, entry), terms.value(forTerms, entry + 1));
+        for (int posting = own.from; posting < own.to; posting++) {
+          visitor.visit(term, own.doc(posting));
+        }
+        least = term + 1;
+      } catch (DamageException e) {
+        SpoiltDoc.requireSpoilt(e);
+        lacks = true;
+      }
+    }
+    if (lacks) {
+      lost.addRange(least, END);
+    }
+  }
+
   Sorted all(BlockInput forTerms, BlockInput forPostings) {
     Sorted heads = terms.entries(forTerms);
     forPostings.at(start);

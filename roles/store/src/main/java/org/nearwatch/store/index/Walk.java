@@ -2,11 +2,13 @@ package org.nearwatch.store.index;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.storage.Stored;
@@ -115,6 +117,7 @@ final class Walk implements Run.Probe {
 
     void begin() throws IOException {
       sieve = segment.columns.sieve(search.conditions(), in);
+      noteDoubted();
       if (sieve == null) {
         return;
       }
@@ -131,6 +134,30 @@ final class Walk implements Run.Probe {
         guessedSpan =
             Math.max(BoxTree.LEAF_DOCS, (long) EXPECTED_POSTINGS * segment.size() / count);
         note(0, BOX, 1);
+      }
+    }
+
+    /** The postings and the columns may not lead to a hole that matches. */
+    private void noteDoubted() throws IOException {
+      Doubt ofTerms = segment.doubts.ofTerms();
+      IntSet uncoded = segment.doubts.ofCodes().docs();
+      if (ofTerms.docs().isEmpty() && uncoded.isEmpty()) {
+        return;
+      }
+      for (int doc : IntStream.concat(ofTerms.docs().intStream(), uncoded.intStream()).toArray()) {
+        double rank = search.leastRank(segment.boxes, segment.boxes.leafOf(doc));
+        if (search.wants(rank)
+            && search.wants(segment.states, doc)
+            && (uncoded.contains(doc) || (sieve != null && sieve.mayPass(doc)))) {
+          boolean isDoubted = ofTerms.docs().contains(doc);
+          WordSieve own =
+              search.sieve(
+                  term ->
+                      (isDoubted && ofTerms.meets(term, term)) || postings(term).has(doc) ? 1 : 0);
+          if (own.takesAnyDoc() || own.rarestTerms().length > 0) {
+            note(rank, PLACED, doc);
+          }
+        }
       }
     }
 
