@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.nearwatch.core.plan.Extent;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Renewal;
+import org.nearwatch.core.record.Revision;
 import org.nearwatch.core.record.StandIn;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.Tags;
@@ -77,6 +78,11 @@ class DamagedIndexTest {
         sound.removePost(position, ++position);
       }
       sound.add(++position, note(i == 30 || i == 149, subscribe(i)));
+      if (i % 7 == 0) {
+        var key = Records.key(subscribe(i), 0, position);
+        byte[] revision = Revision.of(key, Revision.ANY_BASIS, subscribe(i));
+        sound.revise(++position, note(i == 105, revision));
+      }
     }
     Contents.Snapshot snapshot = sound.snapshot();
     write(sound, snapshot.rewrite(), soundDisk);

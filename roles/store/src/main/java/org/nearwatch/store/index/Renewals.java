@@ -40,8 +40,9 @@ record Renewals(List<Run> runs) {
     }
     for (Run run : runs) {
       for (int doc : run.unfiled(Records.NOTE, Key.ID, hash, hash)) {
-        if (run.position(doc) > post && Renewal.post(run.record(doc), 0) == post) {
-          return new Found(run, doc, run.position(doc));
+        long position = run.position(doc);
+        if (position > post && Key.ID.of(position, run.record(doc)) == hash) {
+          return new Found(run, doc, position);
         }
       }
     }
