@@ -50,3 +50,8 @@ No loss of a leader after the first row brought a second election or a copy of t
 
 - We blamed those pauses on the retry keys being copied out of the young generation. Moving the keys into regions of their own did not end them.
 - We thought of making a copy of the feed the usual way to return, with a short Raft log. But the node must open its copy before the leader purges past it, and at 360,000 posts a second 64 MiB last 1.3 s.
+
+## A killed leader
+
+Its kernel resets its connections, so the followers know at once. But they heeded only a stream that was closed in good order, as by a leader that steps down, and sat out 300 ms of silence. A reset now counts too.
+On six cores at light load, the worst write took 0.44 and 0.52 s with this, and 0.52 and 0.63 without. A reset from a leader that lives costs one pre-vote, which the others refuse. A frozen leader, or a machine without power, sends no reset.

@@ -31,7 +31,7 @@ final class PortGuard implements ServerInterceptor {
     /** Has the last word on whether Ratis gets a request for a vote. */
     boolean admits(RequestVoteRequestProto request);
 
-    /** The leader of this term has closed a stream of entries, as it does when it steps down. */
+    /** The leader of this term has closed or reset a stream of entries: it steps down, or has died. */
     void leaderHungUp(long term);
   }
 
@@ -127,11 +127,23 @@ final class PortGuard implements ServerInterceptor {
       @Override
       public void onHalfClose() {
         if (!refused) {
-          Listener told = listener;
-          if (told != null && leaderTerm >= 0) {
-            told.leaderHungUp(leaderTerm);
-          }
+          tellOfHangUp();
           super.onHalfClose();
+        }
+      }
+
+      @Override
+      public void onCancel() {
+        if (!refused) {
+          tellOfHangUp();
+        }
+        super.onCancel();
+      }
+
+      private void tellOfHangUp() {
+        Listener told = listener;
+        if (told != null && leaderTerm >= 0) {
+          told.leaderHungUp(leaderTerm);
         }
       }
     };

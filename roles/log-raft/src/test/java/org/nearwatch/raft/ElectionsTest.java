@@ -29,6 +29,24 @@ class ElectionsTest {
     }
   }
 
+  /** The kernel resets a killed leader's connections. */
+  @Test
+  void aFollowerWaitsForNoSilenceOnceItsLeadersLinkIsReset() throws Exception {
+    try (RealLog log = new RealLog(root)) {
+      int leader = startWithMeekFollowers(log);
+      int other = (leader + 1) % 3;
+      Innards follower = new Innards(log.host(other));
+      Peer from = Peer.founder(log.spec.nodes().get(leader));
+      Peer to = Peer.founder(log.spec.nodes().get(other));
+
+      try (var link = new PlayedLeader(from, to, follower.term())) {
+        link.append(follower.end(), 0).join();
+      }
+
+      log.await("the follower to give up", follower::hasGivenUpOnItsLeader);
+    }
+  }
+
   /** Ratis alone would never look, since this leader is never idle. */
   @Test
   void aBusyLeaderThatHearsNoFollowerStepsDown() throws Exception {

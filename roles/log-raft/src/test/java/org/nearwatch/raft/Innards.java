@@ -116,6 +116,13 @@ final class Innards {
     }
   }
 
+  /** Whether it would stand at once, since this term's leader has hung up. */
+  boolean hasGivenUpOnItsLeader() {
+    synchronized (division) {
+      return RatisInternals.get(elections, "abandonedTerm").equals(run.term());
+    }
+  }
+
   /** Keeps a node from acting on any silence by its own timer, as if that never got to run. */
   void endOwnTimer() {
     elections.stop();
