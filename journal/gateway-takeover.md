@@ -173,3 +173,17 @@ the bench opens a connection for each write that finds none idle. So I think tha
 I kept no counters of retransmissions, which would settle it. On loopback, the same turnstile's slowest acknowledgement at a cut was 713 ms.
 
 I also guessed that writes queued behind the bench's one thread for handshakes. In a local cut that thread did no work at all.
+
+## A gateway that freezes
+
+It resets nothing, so the shipped clients waited out their time-outs: 8 s for a stream, and 10 s for a call.
+
+| option | verdict |
+|---|---|
+| Shorter time-outs | A gateway may rightly hold a write for 5 s, and a stream may rest for 4 |
+| Heartbeats on streams every 200 ms | A write to a socket is most of what a stream costs: 20,000 streams would need 100,000 more a second, all the time. It does nothing for calls |
+| Ask while it is silent, and compare with another gateway (chosen) | It costs nothing while answers come, and a client with one URL never asks |
+
+By its constants the Java client now leaves after 1 to 1.25 s. That was not timed on a cluster. A late try of a write is as safe as after a time-out.
+The JavaScript client is as it was: a page has six connections to a site, so a probe could queue behind its own streams, and a million idle pages would all probe.
+The bench has its own client, whose 0.6 and 1.5 s are unchanged, so its figure for a frozen gateway is too.

@@ -39,6 +39,7 @@ final class Gateways {
   private final @Nullable String token;
   final Duration patience;
   private final AtomicInteger current;
+  final Lookout lookout;
 
   /** The URLs that have shown a bad certificate since any gateway last answered. */
   private final Set<String> untrusted = ConcurrentHashMap.newKeySet();
@@ -49,6 +50,17 @@ final class Gateways {
       @Nullable String token,
       Duration patience,
       Duration answerWait) {
+    this(http, urls, token, patience, answerWait, new Lookout(http, urls, answerWait));
+  }
+
+  private Gateways(
+      HttpClient http,
+      List<String> urls,
+      @Nullable String token,
+      Duration patience,
+      Duration answerWait,
+      Lookout lookout) {
+    this.lookout = lookout;
     this.answerWait = answerWait;
     this.http = http;
     this.urls = urls;
@@ -59,7 +71,7 @@ final class Gateways {
 
   /** The same gateways, for a caller that moves among them by itself. */
   Gateways fromNext() {
-    var other = new Gateways(http, urls, token, patience, answerWait);
+    var other = new Gateways(http, urls, token, patience, answerWait, lookout);
     other.current.set((current() + 1) % urls.size());
     return other;
   }
@@ -134,6 +146,7 @@ final class Gateways {
    * Before Java 21, only the collector can.
    */
   void release() {
+    lookout.close();
     if (http instanceof AutoCloseable closeable) {
       try {
         closeable.close();
@@ -173,15 +186,29 @@ final class Gateways {
     }
     CompletableFuture<HttpResponse<T>> answer = http.sendAsync(request.build(), handler);
     try {
-      HttpResponse<T> response = answer.get(wait.toMillis(), TimeUnit.MILLISECONDS);
+      HttpResponse<T> response = await(gateway, answer, wait);
       untrusted.clear();
       return response;
-    } catch (TimeoutException e) {
-      throw new NearwatchException(0, url + " did not answer in time");
     } catch (ExecutionException e) {
       throw unreachable(url, e);
     } finally {
       answer.cancel(true);
+    }
+  }
+
+  private <T> T await(int gateway, CompletableFuture<T> answer, Duration wait)
+      throws InterruptedException, ExecutionException {
+    long endNanos = System.nanoTime() + wait.toNanos();
+    while (true) {
+      try {
+        long leftNanos = endNanos - System.nanoTime();
+        return answer.get(Math.min(leftNanos, Lookout.QUIET_NANOS), TimeUnit.NANOSECONDS);
+      } catch (TimeoutException e) {
+        if (endNanos - System.nanoTime() <= 0) {
+          throw new NearwatchException(0, urls.get(gateway) + " did not answer in time");
+        }
+        lookout.check(gateway);
+      }
     }
   }
 

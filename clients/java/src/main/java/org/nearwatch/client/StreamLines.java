@@ -22,13 +22,17 @@ final class StreamLines implements Flow.Subscriber<String>, AutoCloseable {
 
   private final BlockingQueue<Optional<String>> lines = new LinkedBlockingQueue<>();
   private final CompletableFuture<Flow.Subscription> flow = new CompletableFuture<>();
+  private final Runnable check;
 
   private volatile long heardNanos = System.nanoTime();
 
-  private StreamLines() {}
+  private StreamLines(Runnable check) {
+    this.check = check;
+  }
 
-  static StreamLines of(Flow.Publisher<List<ByteBuffer>> body) {
-    StreamLines lines = new StreamLines();
+  /** {@code check} is run while no bytes come, and throws to end the wait. */
+  static StreamLines of(Flow.Publisher<List<ByteBuffer>> body, Runnable check) {
+    StreamLines lines = new StreamLines(check);
     body.subscribe(
         lines
         .new Bytes(
@@ -41,13 +45,17 @@ final class StreamLines implements Flow.Subscriber<String>, AutoCloseable {
    * The next line, or null at the end of the body. It may take as long as its bytes keep coming.
    */
   @Nullable String next(Duration silence) throws InterruptedException {
-    Optional<String> line = lines.poll(silence.toMillis(), TimeUnit.MILLISECONDS);
-    while (line == null) {
-      long leftNanos = silence.toNanos() - (System.nanoTime() - heardNanos);
-      if (leftNanos <= 0) {
+    long askedNanos = System.nanoTime();
+    long lookNanos = Math.min(silence.toNanos(), Lookout.QUIET_NANOS);
+    Optional<String> line;
+    while ((line = lines.poll(lookNanos, TimeUnit.NANOSECONDS)) == null) {
+      long now = System.nanoTime();
+      long quietNanos = Math.min(now - askedNanos, now - heardNanos);
+      if (quietNanos >= silence.toNanos()) {
         throw new NearwatchException(0, "the stream was silent for " + silence.toSeconds() + " s");
+      } else if (quietNanos >= Lookout.QUIET_NANOS) {
+        check.run();
       }
-      line = lines.poll(leftNanos, TimeUnit.NANOSECONDS);
     }
     flow.thenAccept(subscription -> subscription.request(1));
     return line.orElse(null);

@@ -62,6 +62,7 @@ class NearwatchTest {
   void start() throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/", this::answer);
+    LookoutTest.neverReady(server);
     server.start();
     String url = "http://127.0.0.1:" + server.getAddress().getPort();
     client = Nearwatch.at(url + "/a", url + "/b/").silence(Duration.ofSeconds(2)).connect();

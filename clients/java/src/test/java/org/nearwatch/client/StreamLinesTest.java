@@ -18,7 +18,7 @@ class StreamLinesTest {
   @Test
   void aLineMayTakeLongerThanTheSilenceWhileItsBytesKeepComing() throws InterruptedException {
     try (var link = new SubmissionPublisher<List<ByteBuffer>>(Runnable::run, 16);
-        StreamLines lines = StreamLines.of(link)) {
+        StreamLines lines = StreamLines.of(link, () -> {})) {
       long endNanos = System.nanoTime() + SILENCE.plusMillis(500).toNanos();
       new Thread(
               () -> {

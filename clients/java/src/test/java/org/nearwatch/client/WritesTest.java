@@ -57,6 +57,7 @@ class WritesTest {
   void start() throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/", this::answer);
+    LookoutTest.neverReady(server);
     server.start();
   }
 
