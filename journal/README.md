@@ -572,7 +572,7 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-progress-passes-newcomers](bug-progress-passes-newcomers.md): A `progress` of the changes passed the first matches of newcomers.
 - [bug-slow-link-delays-progress](bug-slow-link-delays-progress.md): Behind a slow link, `progress` was far later than the link.
 - [bug-spellings-swamp-the-store](bug-spellings-swamp-the-store.md): Keywords with many spellings swamped the store, and a busy store was given more work.
-- [bug-backlog-stops-watches](bug-backlog-stops-watches.md): Other users' late fills stop a watch's `progress` (open). A fix made resumes repeat, and was taken back.
+- [bug-backlog-stops-watches](bug-backlog-stops-watches.md): Other users' late fills, or a queue for the disk, stopped a watch's `progress`. The first fix made resumes repeat.
 - [bug-waits-for-fills-stop-progress](bug-waits-for-fills-stop-progress.md): Waits for fills that overlap stopped `progress`.
 
 ### Matching

@@ -27,4 +27,9 @@ public interface Hindsight {
   default boolean isPrompt() {
     return true;
   }
+
+  /** The same for a reader of all changes, who needs every result that waits, watched or not. */
+  default boolean isPromptForAll() {
+    return isPrompt();
+  }
 }

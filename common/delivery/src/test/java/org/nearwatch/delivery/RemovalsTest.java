@@ -193,6 +193,41 @@ class RemovalsTest {
     assertThat(sink.progress).as("progress after 3 s").isGreaterThanOrEqualTo(goal);
   }
 
+  /** No result is short, and none waits for long. But some always wait for a turn at the disk. */
+  @Test
+  void aQueueForTheDiskThatNeverEmptiesDoesNotPutProgressOffForEver() {
+    List<SubscriptionKey> keys = new ArrayList<>(List.of(rig.subscribe(1, 1)));
+    List<Long> matches = new ArrayList<>();
+    for (int word = 0; word < 1000; word++) {
+      keys.add(feed.subscribe(0, LON, "x" + word, 1));
+      matches.add(feed.post(1000, LON, "x" + word, 0));
+      feed.post(2000, LON, "x" + word, 0);
+    }
+    CheckedSink sink = rig.watch(keys);
+    rig.awaitFresh(sink, 3000);
+    for (TestMatcher matcher : rig.matchers) {
+      matcher.coldThrough = feed.position();
+      matcher.diskMillis = 32 * Rig.TICK_MILLIS;
+    }
+    for (int head = 0; head < 48; head++) {
+      feed.remove(matches.removeFirst());
+    }
+    rig.traffic =
+        () -> {
+          feed.remove(matches.removeFirst());
+          rig.postNearer(1);
+        };
+    rig.world.runFor(2000);
+    long goal = feed.position();
+    int results = sink.results;
+
+    rig.world.runFor(3000);
+
+    assertThat(keys).noneMatch(feed::isShort);
+    assertThat(sink.results).isGreaterThan(results + 100);
+    assertThat(sink.progress).as("progress after 3 s").isGreaterThanOrEqualTo(goal);
+  }
+
   /** Spares move up a little faster than the link's 32 fetches can get their bodies. */
   @Test
   void aBacklogOfFetchesDoesNotShutOutNewStreams() {

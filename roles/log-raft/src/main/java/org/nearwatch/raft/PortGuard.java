@@ -31,7 +31,9 @@ final class PortGuard implements ServerInterceptor {
     /** Has the last word on whether Ratis gets a request for a vote. */
     boolean admits(RequestVoteRequestProto request);
 
-    /** The leader of this term has closed or reset a stream of entries: it steps down, or has died. */
+    /**
+     * The leader of this term has closed or reset a stream of entries: it steps down, or has died.
+     */
     void leaderHungUp(long term);
   }
 

@@ -148,7 +148,7 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
         new DeliveryServer(
             env,
             borrower,
-            new StorePast(loop, store::past, refills::areLate),
+            new StorePast(loop, store::past, refills::backlog),
             room.heap().requests());
     expiries = new ExpiryWitnesses(env, cluster, store, delivery.overdue());
     delivery.overdue().goBy(expiries);

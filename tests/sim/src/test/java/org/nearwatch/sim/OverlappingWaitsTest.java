@@ -15,7 +15,6 @@ import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.delivery.Watching;
 import org.nearwatch.feed.Write;
-import org.nearwatch.testkit.KnownBug;
 
 /** While one result or another always waits for the store, progress keeps coming, and is true. */
 class OverlappingWaitsTest {
@@ -99,9 +98,6 @@ class OverlappingWaitsTest {
 
   /** A crowd of newcomers that nobody watches, while the stock of the watched goes on leaving. */
   @Test
-  @KnownBug(
-      value = "no result is recalled while fills are late, so waits that overlap stop progress",
-      failsWith = "[the lag behind the backlog]")
   void onAWatchBehindABacklogOfFills() {
     CheckedStream watch = watchStock();
     bazaar.cut(bazaar.cluster.all(Role.MATCHER), Role.STORE);
@@ -118,6 +114,44 @@ class OverlappingWaitsTest {
         .as("the backlog has lasted")
         .anyMatch(each -> bazaar.cluster.status(each).figures().get("refills_queued") > 1000);
     assertThat(lag).as("the lag behind the backlog").isLessThanOrEqualTo(Recovery.FRESH_MILLIS);
+  }
+
+  /** A refill writes twice, so each wait lasts over a second, though the store is idle. */
+  @Test
+  void onAWatchAndOnTheChangesWhoseFillsAreLateForTheLog() {
+    Notifier notifier = follow();
+    CheckedStream watch = watchStock();
+    bazaar.delay(Role.MATCHER, Role.LOG, 500);
+
+    long lag = worstLagMillis(this::sell, () -> Math.min(watch.progress(), notifier.progress()));
+
+    assertThat(bazaar.cluster.all(Role.MATCHER))
+        .anyMatch(each -> bazaar.cluster.status(each).figures().get("short_wait_millis") > 1000);
+    assertThat(lag).isLessThanOrEqualTo(Recovery.FRESH_MILLIS);
+  }
+
+  /** The progress that it resumes from has passed waits, and fills are still late. */
+  @Test
+  void aResumeRepeatsNoResultThoughFillsAreLate() {
+    CheckedStream watch = watchStock();
+    bazaar.delay(Role.MATCHER, Role.LOG, 500);
+    worstLagMillis(this::sell, watch::progress);
+    CheckedStream resumed = watch.resumed();
+    bazaar.world.runFor(3000);
+    long end = bazaar.feed.end();
+    bazaar.delay(Role.MATCHER, Role.LOG, 1500);
+    bazaar.write(search("newcomer", true));
+    bazaar.await("a late fill", () -> bazaar.cluster.total("short_wait_millis") > 2 * 1000);
+
+    long known = resumed.knownAt();
+    open(resumed);
+
+    long changed =
+        resumed.unended().stream()
+            .filter(each -> !Arrays.equals(each.resultAt(known), each.resultAt(end)))
+            .count();
+    assertThat(resumed.unended()).anyMatch(each -> new Replay(bazaar.feed, each).isShortAt(known));
+    assertThat(resumed.matchesSent()).isEqualTo(changed);
   }
 
   private Notifier follow() {

@@ -242,7 +242,7 @@ public final class ChangeServer {
   }
 
   private PageSearch.Recalling recalling(PageQuestion question) {
-    if (!hindsight.isPrompt()) {
+    if (!hindsight.isPromptForAll()) {
       return PageSearch.Recalling.NONE;
     }
     // A progress of 0.4.0 may have passed over a short result, which its reader then lacks.

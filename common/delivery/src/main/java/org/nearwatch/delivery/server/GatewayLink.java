@@ -212,11 +212,16 @@ final class GatewayLink {
       return;
     }
     unreported = true;
-    if (credit.isOverdrawn() || !settle(watch, frame.answer(watch, before, NOTHING_FETCHED))) {
+    boolean isOverdrawn = credit.isOverdrawn();
+    if (isOverdrawn || !settle(watch, frame.answer(watch, before, NOTHING_FETCHED))) {
       frame.hold(watch, before);
       watch.copy.drop(watch);
       watch.flags |= DeliveryProtocol.RESUMES;
       owe(watch);
+      if (!isOverdrawn) {
+        // Its wait for the disk begins in the queues, and not only with its fetch.
+        watch.copy.recalls.add(watch);
+      }
     }
   }
 

@@ -87,8 +87,8 @@ final class Recalls {
       return;
     }
     dateIfUnseen(watch, view);
-    // One that is still UNSEEN is in its first wait on its stream, and those must end.
-    if (!view.isShort() || (hindsight.isPrompt() && !watch.has(DeliveryProtocol.UNSEEN))) {
+    // A first wait, as of a newcomer or after a rebuild, must end, and its fill costs no more.
+    if (!view.isShort() || (watch.wasCurrent && hindsight.isPrompt())) {
       Recall recall = begin(watch);
       loop.schedule(PATIENCE_MILLIS, () -> end(watch, recall));
       if (view.isShort()) {

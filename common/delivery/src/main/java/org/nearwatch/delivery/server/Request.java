@@ -57,6 +57,9 @@ final class Request implements WarmedMap.Value {
   /** The gateway has had a result's order in answer to it. */
   boolean hasOrder;
 
+  /** This copy has given it a present result. */
+  boolean wasCurrent;
+
   /** It came here because another copy had failed. */
   boolean isInherited;
 

@@ -104,6 +104,7 @@ final class ServedCopy {
   /** Notes that the gateway has a watch's present result, and is to hear of its changes. */
   void keepUp(Request watch) {
     follow(watch, State.CLEAN);
+    watch.wasCurrent = true;
     recalls.forget(watch);
   }
 

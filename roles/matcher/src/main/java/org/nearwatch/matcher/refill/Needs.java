@@ -278,9 +278,11 @@ final class Needs {
 
   /** How many short ones it would ask for now, if it could. */
   int shortDue() {
-    return Math.min(
-        shortCount(),
-        queue(Urgency.SHORT).due.size() + queue(Urgency.SHORT_AND_WATCHED).due.size());
+    return Math.min(shortCount(), queue(Urgency.SHORT).due.size() + watchedShortDue());
+  }
+
+  int watchedShortDue() {
+    return queue(Urgency.SHORT_AND_WATCHED).due.size();
   }
 
   int shortCount() {

@@ -28,7 +28,7 @@ public final class RefillWiring {
   /** Null unless the cluster has a store. */
   private @Nullable Refiller refiller;
 
-  private boolean areLate;
+  private StorePast.Backlog backlog = StorePast.Backlog.NONE;
 
   public RefillWiring(
       Env env,
@@ -54,9 +54,9 @@ public final class RefillWiring {
     return refiller != null;
   }
 
-  /** As of the last review, whether the fills need all of the store. */
-  public boolean areLate() {
-    return areLate;
+  /** As of the last review. */
+  public StorePast.Backlog backlog() {
+    return backlog;
   }
 
   public void begin(List<Copy> running) {
@@ -87,7 +87,7 @@ public final class RefillWiring {
   public void review() {
     if (refiller != null) {
       refiller.review();
-      areLate = refiller.isLate() || refiller.hasBacklog();
+      backlog = refiller.backlog();
       stock.review();
     }
   }

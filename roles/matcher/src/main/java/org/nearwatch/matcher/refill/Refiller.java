@@ -162,9 +162,16 @@ public final class Refiller {
     return wanting.stream().mapToLong(Needs::shortCount).sum() > MOST_WRITING;
   }
 
-  /** Whether some result has waited for its fill for over a second. */
-  public boolean isLate() {
-    return longestWaitMillis() >= LATE_MILLIS;
+  /**
+   * Watched results have a backlog while all their calls are open, and the next could not take the
+   * rest.
+   */
+  StorePast.Backlog backlog() {
+    if (awaited.calls >= MOST_URGENT_CALLS
+        && wanting.stream().mapToLong(Needs::watchedShortDue).sum() > Round.MOST_QUESTIONS) {
+      return StorePast.Backlog.WATCHED;
+    }
+    return hasBacklog() ? StorePast.Backlog.UNWATCHED : StorePast.Backlog.NONE;
   }
 
   private long longestWaitMillis() {

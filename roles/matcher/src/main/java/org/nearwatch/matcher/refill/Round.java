@@ -21,7 +21,7 @@ final class Round {
   /**
    * A store answers so many in some milliseconds. One that a survey may yet answer is not counted.
    */
-  private static final int MOST_QUESTIONS = 64;
+  static final int MOST_QUESTIONS = 64;
 
   /** With the next, it keeps a widen and a fill within the longest record. */
   private static final int MOST_WANTS = 2048;

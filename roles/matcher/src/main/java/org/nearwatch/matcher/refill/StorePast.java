@@ -8,8 +8,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Loop;
@@ -30,7 +30,7 @@ import org.nearwatch.storage.StoredMatch;
  * has gone unanswered, all fail at once, until a probe is answered. Confined to the loop.
  */
 public final class StorePast implements Hindsight {
-  /** Fewer than fills may have, since only those end a wait. */
+  /** The share of the store that recalls have, however many fills wait. Those may have more. */
   private static final int MOST_CALLS = 4;
 
   private static final int MOST_QUEUED = 2048;
@@ -49,6 +49,13 @@ public final class StorePast implements Hindsight {
         StoreClient.Reply<List<Optional<PastAnswer>>> reply);
   }
 
+  /** Whose fills are so many that to recall them would take the store longer than to fill them. */
+  public enum Backlog {
+    NONE,
+    UNWATCHED,
+    WATCHED
+  }
+
   private record Subject(long subscription, long from, long to) {}
 
   private record Asked(
@@ -63,7 +70,7 @@ public final class StorePast implements Hindsight {
 
   private final Loop loop;
   private final Store store;
-  private final BooleanSupplier fillsAreLate;
+  private final Supplier<Backlog> backlog;
   private final SequencedMap<Subject, Asked> queued = new LinkedHashMap<>();
 
   /** Those that the store has passed over, and those of them that it is being asked alone. */
@@ -73,10 +80,10 @@ public final class StorePast implements Hindsight {
   private int calls;
   private boolean isDown;
 
-  public StorePast(Loop loop, Store store, BooleanSupplier fillsAreLate) {
+  public StorePast(Loop loop, Store store, Supplier<Backlog> backlog) {
     this.loop = loop;
     this.store = store;
-    this.fillsAreLate = fillsAreLate;
+    this.backlog = backlog;
   }
 
   @Override
@@ -94,19 +101,20 @@ public final class StorePast implements Hindsight {
 
   @Override
   public boolean isPrompt() {
-    return mayAsk()
+    return !isDown
+        && backlog.get() != Backlog.WATCHED
         && queued.size() < MOST_QUEUED
         && (queued.isEmpty()
             || loop.nowMillis() - queued.firstEntry().getValue().atMillis() < PROMPT_MILLIS);
   }
 
-  /** Only fills end a wait, so while they are late the store is left to them. */
-  private boolean mayAsk() {
-    return !isDown && !fillsAreLate.getAsBoolean();
+  @Override
+  public boolean isPromptForAll() {
+    return isPrompt() && backlog.get() == Backlog.NONE;
   }
 
   private void advance() {
-    while (!mayAsk() && !queued.isEmpty()) {
+    while (isDown && !queued.isEmpty()) {
       queued.pollFirstEntry().getValue().answer(null);
     }
     while (calls < MOST_CALLS && !queued.isEmpty()) {
@@ -157,7 +165,7 @@ public final class StorePast implements Hindsight {
   private void putOff(Asked asked) {
     boolean isStuck =
         !alone.isEmpty() && loop.nowMillis() - alone.getFirst().atMillis() > COSTLY_MILLIS;
-    if (isStuck || !mayAsk()) {
+    if (isStuck || isDown) {
       asked.answer(null);
     } else {
       costly.add(asked);
@@ -168,7 +176,7 @@ public final class StorePast implements Hindsight {
 
   private void askAlone() {
     costly.removeIf(asked -> asked.askers().isEmpty());
-    while (mayAsk() && alone.size() < MOST_CALLS && !costly.isEmpty()) {
+    while (!isDown && alone.size() < MOST_CALLS && !costly.isEmpty()) {
       Asked asked = costly.removeFirst();
       alone.add(asked);
       store.past(

@@ -14,6 +14,7 @@ import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.engine.DatedResult;
 import org.nearwatch.engine.RankedMatch;
 import org.nearwatch.engine.Retrospect;
+import org.nearwatch.matcher.refill.StorePast.Backlog;
 import org.nearwatch.storage.PastAnswer;
 import org.nearwatch.storage.PastQuestion;
 import org.nearwatch.storage.StoreClient;
@@ -45,12 +46,12 @@ class StorePastTest {
   private final SimWorld world = new SimWorld(1);
   private final List<Call> calls = new ArrayList<>();
   private final List<List<Long>> answers = new ArrayList<>();
-  private boolean fillsAreLate;
+  private Backlog backlog = Backlog.NONE;
   private final StorePast past =
       new StorePast(
           world.node(new Address("matcher", 1)).boot().loop(),
           (questions, pace, reply) -> calls.add(new Call(questions, pace, reply)),
-          () -> fillsAreLate);
+          () -> backlog);
 
   @Test
   void equalQuestionsShareAnAnswer() {
@@ -92,13 +93,17 @@ class StorePastTest {
   }
 
   @Test
-  void theStoreIsLeftToFillsThatAreLate() {
-    fillsAreLate = true;
-    recall(10);
-
+  void aBacklogStopsOnlyTheRecallsThatWouldCoverItAndNoneThatIsAskedAnyway() {
+    assertThat(past.isPromptForAll()).isTrue();
+    backlog = Backlog.UNWATCHED;
+    assertThat(past.isPromptForAll()).isFalse();
+    assertThat(past.isPrompt()).isTrue();
+    backlog = Backlog.WATCHED;
     assertThat(past.isPrompt()).isFalse();
-    assertThat(calls).isEmpty();
-    assertThat(answers).containsExactly(UNTOLD);
+
+    recall(10);
+    calls.removeFirst().answer(FOUND);
+    assertThat(answers).containsExactly(TOLD);
   }
 
   @Test
