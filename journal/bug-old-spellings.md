@@ -116,6 +116,7 @@ Kind 13 was then built, as a *revision* (`Revision`, `Revisions`). It differs fr
 **A trap that the design had missed.** Any copy may write a widen however late, and routers open only the terms that it names. So an old version's widen would move the reach out for new terms whose boxes stay narrow. The engine passes it over.
 
 **Tests.** `RevisionsTest` gives subscriptions wholly other searches in storms, amid widens and rebuilds, with late widens and late fills. `RevisedSearchesIT` starts from folders of the real 0.5.0.
+Seeds 1 to 35 passed. Three rules were then taken out in turn. Without that for `moved_up`, or that for a recall across a revision, all seven cases failed. Without that for late widens none did, so `RevisionTest` plays it by hand.
 
 **Cost.** One fill for each subscription that gains a spelling, and up to 44 bytes of heap for good. It was not timed on a large cluster.
 
