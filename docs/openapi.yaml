@@ -852,7 +852,11 @@ components:
     Expiry: { type: string, format: date-time, description: When the post leaves. It needs a store. }
     LifeEnd: { type: string, format: date-time, description: "When `post_lifetime_seconds` removes the post. An equal put renews it." }
     Value: { type: [number, boolean, string], description: A string has at most 128 bytes. }
-    Attributes: { type: object, maxProperties: 32, additionalProperties: { $ref: "#/components/schemas/Value" } }
+    Values: { type: array, minItems: 1, maxItems: 200, items: { oneOf: [{ $ref: "#/components/schemas/Value" }, { type: "null" }] } }
+    Attributes:
+      type: object
+      maxProperties: 32
+      additionalProperties: { oneOf: [{ $ref: "#/components/schemas/Value" }, { type: array, minItems: 1, maxItems: 32, items: { type: [number, string] } }] }
     Range:
       description: An end that is left out is open, so one with neither takes any number.
       type: object
@@ -860,19 +864,46 @@ components:
       properties: { min: { type: [number, "null"] }, max: { type: [number, "null"] } }
     Where:
       type: object
-      maxProperties: 8
+      maxProperties: 16
       additionalProperties:
         oneOf:
           - { $ref: "#/components/schemas/Value" }
           - { type: "null" }
-          - { type: array, minItems: 1, maxItems: 20, items: { oneOf: [{ $ref: "#/components/schemas/Value" }, { type: "null" }] } }
+          - { $ref: "#/components/schemas/Values" }
           - { $ref: "#/components/schemas/Range" }
+          - { description: The attribute is a list that has each of these., type: object, additionalProperties: false, required: [all], properties: { all: { $ref: "#/components/schemas/Values" } } }
+          - { description: "The attribute is absent, or has none of these.", type: object, additionalProperties: false, required: [not], properties: { not: { $ref: "#/components/schemas/Values" } } }
+    Rings:
+      description: "A polygon's rings, each of at least three distinct points. A point is [lon, lat], and a height after them plays no part."
+      type: array
+      minItems: 1
+      items: { type: array, minItems: 3, items: { type: array, minItems: 2, maxItems: 3, items: { type: number } } }
+    Area:
+      description: A GeoJSON Polygon or MultiPolygon of up to 500 points in all, or a box. It needs a store.
+      oneOf:
+        - type: object
+          additionalProperties: false
+          required: [type, coordinates]
+          properties: { type: { const: Polygon }, coordinates: { $ref: "#/components/schemas/Rings" }, bbox: { type: array, items: { type: number } } }
+        - type: object
+          additionalProperties: false
+          required: [type, coordinates]
+          properties: { type: { const: MultiPolygon }, coordinates: { type: array, minItems: 1, items: { $ref: "#/components/schemas/Rings" } }, bbox: { type: array, items: { type: number } } }
+        - type: object
+          additionalProperties: false
+          required: [bbox]
+          properties: { bbox: { description: "West, south, east and north. It crosses the antimeridian if west is greater than east.", type: array, minItems: 4, maxItems: 4, items: { type: number } } }
     Alerting:
       description: Every new match alerts, and so does a fall in the attribute that drop names. It needs a store.
       type: object
       additionalProperties: false
       properties: { drop: { type: [string, "null"], minLength: 1, maxLength: 64 } }
     Keywords: { type: array, maxItems: 5, items: { $ref: "#/components/schemas/OptionalName" } }
+    All:
+      description: A post must mention each keyword, and one keyword of each list.
+      type: array
+      maxItems: 8
+      items: { oneOf: [{ $ref: "#/components/schemas/OptionalName" }, { type: array, minItems: 1, maxItems: 5, items: { $ref: "#/components/schemas/OptionalName" } }] }
     OptionalName: { type: [string, "null"], minLength: 1, maxLength: 128, description: At most 128 bytes of UTF-8. }
 
     # What is written. A null is the same as a field that is left out, except in data.
@@ -891,14 +922,14 @@ components:
             attributes:
               description: At most 32, apart from those that are null or an empty array, which are absent.
               type: [object, "null"]
-              additionalProperties: { oneOf: [{ $ref: "#/components/schemas/Value" }, { type: [array, "null"], items: { type: "null" } }] }
+              additionalProperties: { oneOf: [{ $ref: "#/components/schemas/Value" }, { type: [array, "null"], maxItems: 32, items: { type: [number, string, "null"] } }] }
             expires_at: { oneOf: [{ $ref: "#/components/schemas/Expiry" }, { type: "null" }] }
         - anyOf:
             - { type: object, required: [text], properties: { text: { type: string, minLength: 1 } } }
             - { type: object, required: [keywords], properties: { keywords: { type: array, contains: { type: string } } } }
             - { type: object, required: [attributes], properties: { attributes: { type: object, minProperties: 1 } } }
     SubscriptionFields:
-      description: It needs keywords, or else an all, a where or a within_m that is not empty. It needs k, or else alert.
+      description: At most 64 KiB. It needs keywords, or else an all, a where, a within_m or an area that is not empty. It needs k, or else alert.
       type: object
       required: [lat, lon]
       properties:
@@ -909,7 +940,8 @@ components:
         k: { oneOf: [{ $ref: "#/components/schemas/K" }, { type: "null" }] }
         within_m: { type: [number, "null"], exclusiveMinimum: 0 }
         where: { oneOf: [{ $ref: "#/components/schemas/Where" }, { type: "null" }] }
-        all: { oneOf: [{ $ref: "#/components/schemas/Keywords" }, { type: "null" }] }
+        area: { oneOf: [{ $ref: "#/components/schemas/Area" }, { type: "null" }] }
+        all: { oneOf: [{ $ref: "#/components/schemas/All" }, { type: "null" }] }
         none: { oneOf: [{ $ref: "#/components/schemas/Keywords" }, { type: "null" }] }
         existing: { type: [boolean, "null"] }
         alert: { oneOf: [{ $ref: "#/components/schemas/Alerting" }, { type: "null" }] }
@@ -977,7 +1009,8 @@ components:
         k: { $ref: "#/components/schemas/K" }
         within_m: { type: number, exclusiveMinimum: 0 }
         where: { $ref: "#/components/schemas/Where" }
-        all: { $ref: "#/components/schemas/Keywords" }
+        area: { $ref: "#/components/schemas/Area" }
+        all: { $ref: "#/components/schemas/All" }
         none: { $ref: "#/components/schemas/Keywords" }
         existing: { type: boolean }
         alert: { $ref: "#/components/schemas/Alerting" }

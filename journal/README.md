@@ -727,3 +727,4 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-stalled-twin-starts](bug-stalled-twin-starts.md): A second process under one name started, since it had stalled.
 - [bug-upgraded-log-node-forks](bug-upgraded-log-node-forks.md): Every upgrade from 0.4.0 forked a log node.
 - [bug-drop-takes-sound-keys](bug-drop-takes-sound-keys.md): Dropping damaged retry keys dropped sound ones too.
+- [areas-and-lists](areas-and-lists.md): An area is a condition of the filter, tested by JTS; what lists broke; the cost of the worst area.

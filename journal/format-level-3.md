@@ -25,7 +25,7 @@ is as it was.
 
 ## What is kept free
 
-New tags are added at the end of `Tags.Tag`, at this level until it is released: an area, a language, an expiry.
+New tags are added at the end of `Tags.Tag`, at this level until it is released: a language, an expiry. An area [needed none](areas-and-lists.md).
 
 | Record | Layout | For |
 |---|---|---|

@@ -24,22 +24,33 @@ export { NearwatchError };
  * @property {unknown} [data] Any JSON, returned with the post.
  * @property {string} [dataJson] The data as JSON text, which keeps long numbers and repeated keys. A match
  *   with data has both. In a post, it stands in for `data`.
- * @property {Record<string, Value>} [attributes] What subscriptions can filter on.
+ * @property {Record<string, Value | (number | string)[]>} [attributes] What subscriptions can filter on.
  * @property {string} [expires_at] An RFC 3339 time. The cluster needs a store.
  */
 
 /** @typedef {number | boolean | string} Value */
 
 /**
+ * @typedef {Value | Value[] | {min?: number, max?: number} | {all: Value[]} | {not: Value[]}} Condition An attribute
+ *   that is a list meets a value, a list or a range if one of its elements does.
+ */
+
+/**
+ * @typedef {{type: "Polygon", coordinates: number[][][]} | {type: "MultiPolygon", coordinates: number[][][][]}
+ *   | {bbox: number[]}} Area GeoJSON, whose points are `[lon, lat]`; or `[west, south, east, north]`.
+ */
+
+/**
  * @typedef {object} Subscription
  * @property {number} lat
  * @property {number} lon
- * @property {string[]} [keywords] May be left out if it has `within_m`, `where` or `all`. The cluster then needs a store.
+ * @property {string[]} [keywords] May be left out if it has `within_m`, `area`, `where` or `all`. The cluster then needs a store.
  * @property {number} [k] May be left out if it has `alert`. Its result is then always empty.
  * @property {string} [key] Makes a repeat harmless. Random if left out.
  * @property {number} [within_m] No match is farther than this.
- * @property {Record<string, Value | Value[] | {min?: number, max?: number}>} [where] By attribute.
- * @property {string[]} [all] A match also mentions each of these.
+ * @property {Area} [area] A match lies in it. The cluster needs a store.
+ * @property {Record<string, Condition>} [where] By attribute.
+ * @property {(string | string[])[]} [all] A match also mentions each of these, and one of each list.
  * @property {string[]} [none] A match mentions none of these.
  * @property {boolean} [existing] Live posts from before count too. The cluster needs a store.
  * @property {string} [owner] Your own label, such as a user's id.

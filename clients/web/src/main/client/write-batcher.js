@@ -5,8 +5,8 @@ import { QUEUED_WRITES, WriteQueue } from "./write-queue.js";
 /** @import { Gateways } from "./gateways.js" */
 /** @import { Receipt } from "./nearwatch.js" */
 
-/** Far over the 16 KiB that a gateway takes. It only keeps one line from sinking its batch. */
-const LINE_CHARS = 64 << 10;
+/** Over the 64 KiB that a gateway takes. It only keeps one line from sinking its batch. */
+const LINE_CHARS = 66 << 10;
 
 /** Takes a client's writes, and tells their outcomes. */
 export class WriteBatcher {
@@ -26,7 +26,10 @@ export class WriteBatcher {
     return new Promise((resolve, reject) => {
       const json = writeLine(write);
       if (json.length > LINE_CHARS) {
-        throw new NearwatchError(413, `a write is at most 16 KiB, got ${json.length} characters`);
+        throw new NearwatchError(
+          413,
+          `a write is at most 16 KiB, or 64 KiB for a subscription, got ${json.length} characters`,
+        );
       }
       const line = {
         json,

@@ -1,7 +1,7 @@
 // A subscription's `where` as a line that people can type, such as: price <= 100, condition = new or used
 
-/** @import { Subscription, Value } from "./nearwatch.js" */
-/** @typedef {NonNullable<Subscription["where"]>} Where */
+/** @import { Value } from "./nearwatch.js" */
+/** @typedef {Record<string, Value | Value[] | {min?: number, max?: number}>} Where */
 
 /** A comma between digits belongs to a number, as in "2,5 Zimmer". */
 export const COMMA = /[;，、；،]|(?<!\d),|,(?!\d)/;

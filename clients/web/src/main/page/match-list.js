@@ -106,9 +106,9 @@ function secondsLeft({ expires_at = "" }) {
 function rowOf(match, before) {
   const earlier = new Map(Object.entries(before?.attributes ?? {}));
   const facts = Object.entries(match.attributes ?? {}).map(([name, value]) => {
-    const was = earlier.get(name) ?? value;
-    const struck = was === value ? [] : [element("del", "", String(was)), " "];
-    return element("bdi", "attribute", `${name} `, ...struck, element("span", "value", String(value)));
+    const [was, now] = [earlier.get(name) ?? value, value].map((each) => [each].flat().join(", "));
+    const struck = was === now ? [] : [element("del", "", was), " "];
+    return element("bdi", "attribute", `${name} `, ...struck, element("span", "value", now));
   });
   if (match.expires_at) facts.push(Object.assign(element("time", ""), { title: match.expires_at }));
   return element(

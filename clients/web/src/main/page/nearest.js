@@ -9,7 +9,8 @@ import { describe, fillForm, inFormsWords, isSameSearch, readForm } from "./sear
 import { Searches } from "./searches.js";
 import { Stored } from "./stored.js";
 
-/** @import { Match, Result, Subscription, Watch } from "./nearwatch.js" */
+/** @import { Match, Result, Watch } from "./nearwatch.js" */
+/** @import { Subscription } from "./search-form.js" */
 /** @import { Search } from "./searches.js" */
 /** @import { Session } from "./session.js" */
 /** @typedef {{lat: number, lon: number}} Pin */

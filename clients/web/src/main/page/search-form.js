@@ -3,7 +3,11 @@
 import { COMMA, conditionTexts, parseConditions } from "./conditions.js";
 import { element, inputById } from "./dom.js";
 
-/** @import { Subscription } from "./nearwatch.js" */
+/** @import { Where } from "./conditions.js" */
+/**
+ * @typedef {Omit<import("./nearwatch.js").Subscription, "where" | "all" | "area"> & {where?: Where, all?: string[]}}
+ *   Subscription As much of one as the form can ask.
+ */
 
 const PIN = /^\s*([-+]?\d+(?:\.\d+)?)\s*[,; ]\s*([-+]?\d+(?:\.\d+)?)\s*$/;
 

@@ -3,7 +3,7 @@
 
 import { Stored } from "./stored.js";
 
-/** @import { Subscription } from "./nearwatch.js" */
+/** @import { Subscription } from "./search-form.js" */
 /** @typedef {Subscription & {id: string, turn?: number}} Search */
 
 export class Searches {

@@ -18,8 +18,9 @@ export const posts: Post[] = [
   { lat: 0, lon: 0 },
   // @ts-expect-error Only a put has a key.
   { lat: 0, lon: 0, text: "Red bike", key: "once" },
-  // @ts-expect-error An attribute is not a list.
-  { lat: 0, lon: 0, text: "Red bike", attributes: { sizes: [26, 28] } },
+  { ...here, text: "Red bike", attributes: { sizes: [26, 28] } },
+  // @ts-expect-error A list has no booleans.
+  { lat: 0, lon: 0, text: "Red bike", attributes: { sizes: [true] } },
 ];
 
 export const put: Put = { ...here, text: "Red bike", key: "once" };
@@ -27,6 +28,7 @@ export const put: Put = { ...here, text: "Red bike", key: "once" };
 export const subscriptions: Subscription[] = [
   { ...here, keywords: ["bike"], k: 5, within_m: 25_000, none: ["broken"], existing: true, owner: "ann" },
   { ...here, keywords: ["bike"], k: 5, where: { price: { max: 100 }, colour: ["red", "blue"], new: false } },
+  { ...here, k: 5, area: { bbox: [13, 52, 14, 53] }, all: [["sofa", "couch"]], where: { seller: { not: ["s17"] } } },
   // @ts-expect-error A range has min and max.
   { lat: 0, lon: 0, keywords: ["bike"], k: 5, where: { price: { under: 100 } } },
 ];

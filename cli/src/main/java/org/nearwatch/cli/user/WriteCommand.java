@@ -234,6 +234,12 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
     @Nullable BigDecimal within;
 
     @Option(
+        names = "--area",
+        paramLabel = "JSON",
+        description = "A GeoJSON Polygon or MultiPolygon, or '{\"bbox\": [W, S, E, N]}'.")
+    @Nullable String area;
+
+    @Option(
         names = "--where",
         paramLabel = "JSON",
         description = "A filter on attributes, as in '{\"price\": {\"max\": 100}}'.")
@@ -241,6 +247,12 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
 
     @Option(names = "--all", description = "Keywords that a match must mention too.")
     List<String> all = new ArrayList<>();
+
+    @Option(
+        names = "--one-of",
+        paramLabel = "KEYWORDS",
+        description = "Keywords of which a match must mention one too. It may be repeated.")
+    List<String> oneOf = new ArrayList<>();
 
     @Option(names = "--none", description = "Keywords that a match must not mention.")
     List<String> none = new ArrayList<>();
@@ -290,7 +302,11 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
       }
       putJson(fields, "data", data);
       putJson(fields, "where", where);
+      putJson(fields, "area", area);
       putKeywords(fields, "all", all);
+      for (String typed : oneOf) {
+        Keywords.in(typed).forEach(fields.withArrayProperty("all").addArray()::add);
+      }
       putKeywords(fields, "none", none);
     }
   }

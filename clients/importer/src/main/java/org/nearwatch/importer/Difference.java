@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -88,12 +89,27 @@ final class Difference {
               case "expires_at" -> isSameTime(now.asText(), before.asText());
               case "text" -> plain(now.asText()).equals(plain(before.asText()));
               // Filters compare texts byte for byte.
-              case "attributes" -> isSameNumber(now, before) || isSpoiled(now, before);
+              case "attributes" ->
+                  (now.isArray() && before.isArray())
+                      ? isAmong(now, before, Difference::isSameValue)
+                          && isAmong(before, now, (old, fresh) -> isSameValue(fresh, old))
+                      : isSameValue(now, before);
               default -> isSameData(name, now, before);
             };
     if (!isSame || doubt != null) {
       changes.add(new Change(field, name, now, before, isSame ? doubt : null));
     }
+  }
+
+  /** No filter sees the order of a list, which a database may change from night to night. */
+  private static boolean isAmong(
+      JsonNode list, JsonNode other, BiPredicate<JsonNode, JsonNode> isSame) {
+    return list.valueStream()
+        .allMatch(one -> other.valueStream().anyMatch(each -> isSame.test(one, each)));
+  }
+
+  private static boolean isSameValue(JsonNode now, JsonNode before) {
+    return now.equals(before) || isSameNumber(now, before) || isSpoiled(now, before);
   }
 
   /**

@@ -1,10 +1,10 @@
 package org.nearwatch.importer;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,7 +33,7 @@ record RowLayout(
   private static final String UNNAMED = "column ";
   private static final Set<String> OF_WORDS = Set.of("text", "keywords", "all", "none");
   private static final Set<String> WITHOUT_TEXTS =
-      Set.of("expires_at", "within_m", "where", "existing", "k", "alert", "paused");
+      Set.of("expires_at", "within_m", "area", "where", "existing", "k", "alert", "paused");
 
   /** The name of a column whose header is empty. */
   static String unnamed(int column) {
@@ -135,10 +135,12 @@ record RowLayout(
         fields.set(field, metres == null ? cell.json() : fields.numberNode(metres));
       }
       case "where" -> fields.set(field, cell.object(name).json());
+      case "area" ->
+          fields.set(field, cell.object(name + ", unless you add --column area=,").json());
       case "alert" -> putAlert(fields, name, cell);
       case "existing", "paused" -> fields.put(field, Typed.truth(name, cell.single(name)));
       case "keywords", "all", "none" ->
-          keywords(name, cell).forEach(fields.withArrayProperty(field)::add);
+          addKeywords(fields.withArrayProperty(field), name, cell, field.equals("all"));
       case "data" ->
           fields.set(field, cell.type() == Cell.Type.TABLE ? jsonOrText(cell) : cell.json());
       case "text" ->
@@ -194,7 +196,8 @@ record RowLayout(
     }
   }
 
-  private List<String> keywords(String name, Cell cell) {
+  /** Only in {@code all} may an entry be a list of its own. */
+  private void addKeywords(ArrayNode into, String name, Cell cell, boolean takesLists) {
     boolean isNested = cell.type() == Cell.Type.NESTED;
     if (isNested && !cell.text().startsWith("[")) {
       throw new IllegalArgumentException(name + " must be a list or a text, got " + cell.text());
@@ -208,15 +211,16 @@ record RowLayout(
             "a comma inside a number, as in 2,5, stays in its keyword; to separate two keywords,"
                 + " put a space after it");
       }
-      return keywords;
+      keywords.forEach(into::add);
+      return;
     }
-    List<String> keywords = new ArrayList<>();
     for (Cell each : list) {
-      if (each.type() != Cell.Type.ABSENT) {
-        keywords.add(each.single("each of " + name));
+      if (takesLists && each.type() == Cell.Type.NESTED) {
+        addKeywords(into.addArray(), "each of " + name, each, /* takesLists= */ false);
+      } else if (each.type() != Cell.Type.ABSENT) {
+        into.add(each.single("each of " + name));
       }
     }
-    return keywords;
   }
 
   /** The row's own data keeps its spelling, and the other columns follow its members. */

@@ -20,6 +20,7 @@ public enum WriteKind {
           "keywords",
           "k",
           "within_m",
+          "area",
           "where",
           "all",
           "none",
@@ -56,7 +57,7 @@ public enum WriteKind {
     return switch (this) {
       case POST, PUT -> List.of(List.of("text", "keywords"));
       case SUBSCRIBE ->
-          List.of(List.of("keywords", "where", "all", "within_m"), List.of("k", "alert"));
+          List.of(List.of("keywords", "where", "all", "within_m", "area"), List.of("k", "alert"));
     };
   }
 }

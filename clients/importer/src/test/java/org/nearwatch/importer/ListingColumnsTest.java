@@ -42,7 +42,10 @@ class ListingColumnsTest {
           TOP10              |                 | {'value':'TOP10'}
           99 ¢               |                 | {'value':'99 ¢'}
           79.90 USD          |                 | name it as value:number, or as value:text
-          [red, blue]        |                 | a column of true and false, or keep it whole as value:text
+          [red, blue]        |                 | {'value':['red','blue']}
+          {38,40}            |                 | {'value':[38,40]}
+          ['38', 'XL']       |                 | {'value':['38','XL']}
+          {true,01067}       |                 | {'value':['true','01067']}
           """)
   void aTablesCellGetsTheTypeThatItShows(String cell, @Nullable String option, String expected)
       throws Exception {
@@ -90,7 +93,15 @@ class ListingColumnsTest {
           'fee':{'amount':'5'}              | fee.amount:number   | {'fee.amount':5}
           'fee':{'amount':5}                | fee:members         | 'attributes':{'amount':5}
           'a':{'gb':1},'b':{'gb':2}         | a,b                 | gb is given twice
-          'tags':['red']                    | tags                | a column of true and false
+          'tags':['red']                    | tags                | {'tags':['red']}
+          'tags':['red',null,2.50]          | tags                | {'tags':['red',2.50]}
+          'tags':[['red']]                  | tags                | each of tags must be one plain value
+          'tags':[]                         | tags                | 'attributes':{}
+          'tags':'{\\'a b\\',c}'            | tags                | {'tags':['a b','c']}
+          'tags':'red'                      | tags:list           | {'tags':['red']}
+          'tags':'red, 38'                  | tags:list           | {'tags':['red',38]}
+          'tags':'2,5; 38'                  | tags:texts          | {'tags':['2,5','38']}
+          'tags':'[new]'                    | tags:text           | {'tags':'[new]'}
           'used':'t'                        | used:boolean        | {'used':true}
           """)
   void aMemberThatNoFilterWouldMatchIsRejectedWithItsCure(
@@ -286,6 +297,23 @@ class ListingColumnsTest {
                             + " hunt'}"),
             row -> assertThat(row).endsWith("'k':3,'within_m':500}"),
             row -> assertThat(row).contains("alert, unless it is a JSON object, must be true or"));
+  }
+
+  @Test
+  void aSearchMayHaveAnAreaAndAlternatives() throws Exception {
+    String file =
+        """
+        lat;lon;k;all;area
+        1;2;3;[['sofa','couch'],'oak'];"{""bbox"":[1,2,3,4]}"
+        1;2;3;oak;Mitte
+        """;
+    assertThat(RowsTest.read(SUBSCRIBE, file))
+        .satisfiesExactly(
+            row ->
+                assertThat(row)
+                    .endsWith("'area':{'bbox':[1,2,3,4]},'all':[['sofa','couch'],'oak']}"),
+            row ->
+                assertThat(row).contains("unless you add --column area=, must be a JSON object"));
   }
 
   @Test

@@ -46,6 +46,9 @@ class UnchangedListingsTest {
           0 | 'attributes':{'zip':'10115','a':'ë'} | 'attributes':{'zip':'10115.0','a':'e\\u0308'}
           1 | 'attributes':{'zip':'10115.0'}       | 'attributes':{'zip':'10115'}
           1 | 'attributes':{'engine':'2'}          | 'attributes':{'engine':'2.0'}
+          0 | 'attributes':{'a':['x',1]}           | 'attributes':{'a':[1.0,'x']}
+          1 | 'attributes':{'a':['x',1]}           | 'attributes':{'a':['x']}
+          1 | 'attributes':{'a':'x'}               | 'attributes':{'a':['x']}
           1 | 'version':'1.1'                      | 'version':'1.10'
           1 | 'zip':'1067'                         | 'zip':'01067'
           1 | 'images':['a','b']                   | 'images':['b','a']

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * A post to send. It needs text, keywords or attributes. Without an id, the client gives it a
  * random one.
  *
- * @param attributes numbers, booleans and strings, on which subscriptions can filter
+ * @param attributes numbers, booleans, strings, and lists of numbers and strings, on which
+ *     subscriptions can filter
  */
 public record Post(
     @Nullable String id,

@@ -6,14 +6,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A subscription to make. Without a key, the client gives it a random one for its own retries.
  *
- * @param keywords may be empty if it has {@code withinMeters}, {@code where} or {@code all}
+ * @param keywords may be empty if it has {@code withinMeters}, {@code area}, {@code where} or
+ *     {@code all}
  * @param k may be 0 if it has an {@code alert}. Its result is then always empty
- * @param where for each attribute's name: a value, a list of values, or a {@link Range}
+ * @param where for each attribute's name: a value, a list of values, a {@link Range}, an {@link
+ *     AllOf} or a {@link NoneOf}
+ * @param all each a keyword that a match must mention, or a list of which it must mention one
  * @param data anything that Jackson can write, in up to 1 KiB. It comes back in reads and alerts
  */
 public record Subscription(
@@ -24,16 +28,23 @@ public record Subscription(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) int k,
     @JsonProperty("within_m") @Nullable Double withinMeters,
     @Nullable Map<String, ?> where,
-    @Nullable List<String> all,
+    @Nullable List<?> all,
     @Nullable List<String> none,
     @Nullable Boolean existing,
     @Nullable String owner,
     @Nullable Alerting alert,
     @Nullable Boolean paused,
-    @Nullable Object data) {
+    @Nullable Object data,
+    @Nullable SearchArea area) {
 
   /** The numbers between two ends, which are included. Either may be left out. */
   public record Range(@Nullable Number min, @Nullable Number max) {}
+
+  /** A list that has each of these values. */
+  public record AllOf(List<?> all) {}
+
+  /** No such attribute, or one that has none of these values. */
+  public record NoneOf(@JsonProperty("not") List<?> values) {}
 
   /** Every new match alerts, and so does a match whose attribute {@code drop} has fallen. */
   public record Alerting(@Nullable String drop) {}
@@ -42,7 +53,7 @@ public record Subscription(
     keywords = Objects.requireNonNullElse(keywords, List.of());
   }
 
-  /** With no alerts and no data. */
+  /** With no alerts, data or area. */
   public Subscription(
       @Nullable String key,
       double lat,
@@ -69,6 +80,7 @@ public record Subscription(
         owner,
         null,
         null,
+        null,
         null);
   }
 
@@ -89,12 +101,30 @@ public record Subscription(
     return with(options -> options.withinMeters = meters);
   }
 
+  public Subscription inside(SearchArea place) {
+    return with(options -> options.area = place);
+  }
+
   public Subscription where(Map<String, ?> conditions) {
     return with(options -> options.where = conditions);
   }
 
+  /** It keeps the lists of {@link #withOneOf}. */
   public Subscription withAll(String... words) {
-    return with(options -> options.all = List.of(words));
+    return withEntries(Stream.concat(Stream.of(words), entries().filter(List.class::isInstance)));
+  }
+
+  /** A match must also mention one of these. Each call adds an entry to {@code all}. */
+  public Subscription withOneOf(String... words) {
+    return withEntries(Stream.concat(entries(), Stream.of(List.of(words))));
+  }
+
+  private Stream<?> entries() {
+    return all == null ? Stream.empty() : all.stream();
+  }
+
+  private Subscription withEntries(Stream<?> entries) {
+    return with(options -> options.all = entries.toList());
   }
 
   public Subscription withNone(String... words) {
@@ -133,13 +163,14 @@ public record Subscription(
   private final class Options {
     @Nullable Double withinMeters = withinMeters();
     @Nullable Map<String, ?> where = where();
-    @Nullable List<String> all = all();
+    @Nullable List<?> all = all();
     @Nullable List<String> none = none();
     @Nullable Boolean existing = existing();
     @Nullable String owner = owner();
     @Nullable Alerting alert = alert();
     @Nullable Boolean paused = paused();
     @Nullable Object data = data();
+    @Nullable SearchArea area = area();
 
     Subscription toSubscription() {
       return new Subscription(
@@ -156,7 +187,8 @@ public record Subscription(
           owner,
           alert,
           paused,
-          data);
+          data,
+          area);
     }
   }
 }

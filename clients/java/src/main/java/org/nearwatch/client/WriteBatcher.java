@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes a client's writes, and tells their outcomes. */
 final class WriteBatcher {
-  /** Far over the 16 KiB that a gateway takes. It only keeps one line from sinking its batch. */
-  private static final int LINE_BYTES = 64 << 10;
+  /** Over the 64 KiB that a gateway takes. It only keeps one line from sinking its batch. */
+  private static final int LINE_BYTES = 66 << 10;
 
   /**
    * Callers' continuations run here, since they could block the sender. The default executor will
@@ -72,7 +72,10 @@ final class WriteBatcher {
     var write = new PendingWrite(line, claim);
     if (write.json.length > LINE_BYTES) {
       throw new NearwatchException(
-          413, "a write is at most 16 KiB, got " + write.json.length + " bytes");
+          413,
+          "a write is at most 16 KiB, or 64 KiB for a subscription, got "
+              + write.json.length
+              + " bytes");
     }
     return write;
   }

@@ -278,6 +278,13 @@ class PostMappingTest {
   }
 
   @Test
+  void anArrayOrATextThatIsNamedAsAListGivesOne() {
+    fields = mapping("fields.attributes", "tags,sizes:list");
+    assertThat(postOf(Map.of("tags", List.of("lift", 2), "sizes", "38|XL")))
+        .hasToString("{'attributes':{'tags':['lift',2],'sizes':[38,'XL']}}".replace('\'', '"'));
+  }
+
+  @Test
   void aValueThatIsNoPostNamesItsFault() {
     assertThatThrownBy(() -> fields.postOf("{")).hasMessageContaining("not JSON");
     assertThatThrownBy(() -> postOf(Map.of("title", new byte[1])))

@@ -3,6 +3,7 @@ package org.nearwatch.values;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.DecimalNode;
 import com.fasterxml.jackson.databind.node.JsonNodeType;
@@ -34,6 +35,8 @@ public final class AttributeColumns {
     TEXT,
     NUMBER,
     BOOLEAN,
+    LIST,
+    TEXTS,
     MEMBERS;
 
     final String suffix = ":" + name().toLowerCase(Locale.ROOT);
@@ -50,6 +53,10 @@ public final class AttributeColumns {
       return from + cut == 0 ? cell : Typed.trim(rest.substring(0, rest.length() - cut));
     }
   }
+
+  /** PostgreSQL's arrays may begin with a quote too. */
+  private static final Pattern OBJECT =
+      Pattern.compile("\\{(?:}$|\"(?:[^\"\\\\]|\\\\.)*+\"\\s*+:)");
 
   private static final Pattern WITH_UNITS = Pattern.compile("(.*):number\\((.*)\\)");
 
@@ -127,10 +134,16 @@ public final class AttributeColumns {
     }
     Type type = chosen == null ? Type.MEMBERS : chosen.type();
     if (type == null) {
-      if (text.startsWith("{\"") || text.equals("{}")) {
+      if (OBJECT.matcher(text).lookingAt()) {
         addMembers(attributes, membersOfChosen(name, cell));
+      } else if (cell.type() == Cell.Type.NESTED || ListCell.isList(text)) {
+        if (cell.type() != Cell.Type.NESTED) {
+          note(
+              name, "is taken for a list, as in %s; to keep it whole, add :text to its name", text);
+        }
+        addList(attributes, name, cell, /* asTexts= */ false);
       } else {
-        set(attributes, name, asItShows(name, cell));
+        set(attributes, name, asItShows(name, cell, /* isElement= */ false));
       }
       return;
     }
@@ -142,7 +155,26 @@ public final class AttributeColumns {
           set(attributes, name, BooleanNode.valueOf(Typed.truth(name, cell.single(column))));
         }
       }
+      case LIST, TEXTS -> addList(attributes, name, cell, type == Type.TEXTS);
       case NUMBER -> addNumber(attributes, requireNonNull(chosen), cell);
+    }
+  }
+
+  /** One with no elements is absent. */
+  private void addList(ObjectNode attributes, String name, Cell cell, boolean asTexts) {
+    ArrayNode list = attributes.arrayNode();
+    for (Cell element : ListCell.values(name, cell)) {
+      String text = element.single("each of " + name);
+      boolean isTruth = Typed.trim(text).matches("(?i)true|false");
+      if (!element.isBlank()) {
+        list.add(
+            asTexts || isTruth
+                ? TextNode.valueOf(Typed.trim(text))
+                : asItShows(name, element, /* isElement= */ true));
+      }
+    }
+    if (!list.isEmpty()) {
+      set(attributes, name, list);
     }
   }
 
@@ -219,21 +251,11 @@ public final class AttributeColumns {
     }
   }
 
-  private JsonNode asItShows(String name, Cell cell) {
+  private JsonNode asItShows(String name, Cell cell, boolean isElement) {
     String text = Typed.trim(cell.text());
     boolean isTruth = text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false");
-    if (cell.type() == Cell.Type.NESTED || ListCell.isList(text)) {
-      throw new IllegalArgumentException(
-          ("%s is a list, and an attribute has one value, got %s; to filter on its values, export"
-                  + " each as a column of true and false%s")
-              .formatted(
-                  name,
-                  text,
-                  cell.type() == Cell.Type.NESTED
-                      ? ""
-                      : ", or keep it whole as " + name + ":text"));
-    } else if (cell.type() == Cell.Type.SCALAR) {
-      noteType(name, isTruth ? JsonNodeType.BOOLEAN : JsonNodeType.NUMBER);
+    if (cell.type() == Cell.Type.SCALAR) {
+      noteType(name, isTruth ? JsonNodeType.BOOLEAN : JsonNodeType.NUMBER, isElement);
       return cell.json();
     }
     boolean isTable = cell.type() == Cell.Type.TABLE;
@@ -247,14 +269,14 @@ public final class AttributeColumns {
     } else if ((hasDigit(text) && (isPrice(name) || Notation.isMoney(text)))
         || (!isWatched && (isPrice(name) || DECIMAL_AS_TEXT.matcher(text).matches()))) {
       throw new IllegalArgumentException(
-          ("%s would be the text \"%s\", which no min or max matches; name it as %1$s:number, or"
-                  + " as %1$s:text")
+          ("%s would be the text \"%s\", which no min or max matches; name it as "
+                  + (isElement ? "%1$s:texts" : "%1$s:number, or as %1$s:text"))
               .formatted(name, text));
     } else {
       noteText(name, text);
       value = isTable ? TextNode.valueOf(text) : cell.json();
     }
-    noteType(name, value.getNodeType());
+    noteType(name, value.getNodeType(), isElement);
     return value;
   }
 
@@ -268,12 +290,14 @@ public final class AttributeColumns {
     }
   }
 
-  private void noteType(String name, JsonNodeType type) {
+  private void noteType(String name, JsonNodeType type, boolean isElement) {
     if (firstTypes.computeIfAbsent(name, unused -> type) != type) {
       note(
           name,
           "has values of several types, and a filter for 42 does not find \"42\"; to give them"
-              + " one, name it as %s:text or %1$s:number",
+              + (isElement
+                  ? " one, name it as %s:texts"
+                  : " one, name it as %s:text or %1$s:number"),
           name);
     }
   }

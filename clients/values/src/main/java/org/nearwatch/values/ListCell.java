@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class ListCell {
   /** JSON's and Python's lists, Python's sets and tuples, and R's vectors. */
   private static final Pattern OF_STRINGS =
-      Pattern.compile("(?s)\\[\\s*+[\"'].*]|\\{'.*'}|c?\\([\"'].*[\"'],?\\)");
+      Pattern.compile("(?s)(?:\\[\\s*+){1,2}+[\"'].*]|\\{'.*'}|c?\\([\"'].*[\"'],?\\)");
 
   /** PostgreSQL's arrays and DuckDB's lists, but not "[new] sofa [red]". */
   private static final Pattern OF_WORDS = Pattern.compile("(?s)\\{.*}|\\[[^\\[\\]]*+]");
@@ -56,6 +57,31 @@ public final class ListCell {
               .formatted(name, text),
           e);
     }
+  }
+
+  /**
+   * The values of a cell that is known to hold a list. Plain text has {@code ;} or {@code |}
+   * between them, or else commas. Those that are not JSON's are typed as a table's cells are.
+   */
+  static List<Cell> values(String name, Cell cell) {
+    String text = Typed.trim(cell.text());
+    if (cell.type() == Cell.Type.SCALAR) {
+      return List.of(cell);
+    } else if (cell.type() == Cell.Type.NESTED) {
+      if (!text.startsWith("[")) {
+        throw new IllegalArgumentException(name + " must be a list, got " + text);
+      }
+      return JsonSyntax.elements(cell);
+    }
+    List<Cell> written = elements(name, text);
+    if (written != null && OF_STRINGS.matcher(text).matches()) {
+      return written;
+    }
+    Stream<String> words =
+        written != null
+            ? written.stream().map(Cell::text)
+            : Stream.of(text.split(text.contains(";") || text.contains("|") ? "[;|]" : ",", -1));
+    return words.map(word -> new Cell(word, Cell.Type.TABLE)).toList();
   }
 
   private static List<Cell> strings(String inside) throws IOException {

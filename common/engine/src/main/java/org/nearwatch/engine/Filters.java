@@ -65,7 +65,7 @@ final class Filters {
       used += size;
     }
     Where.check(in);
-    return sound && used <= fields && count <= Records.MAX_KEYWORDS;
+    return sound && used <= fields && count <= Records.MAX_DEMANDS;
   }
 
   /** The distinct terms of a record's {@code all} and {@code none}. */

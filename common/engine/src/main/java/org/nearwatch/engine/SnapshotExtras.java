@@ -38,6 +38,9 @@ record SnapshotExtras(int parts, byte[] filters, byte[] owner, int spares, long 
   private static final int OWNER = 16;
   private static final int RARE = 32;
 
+  /** In place of a length, which follows. Filters are never so long below format level 3. */
+  private static final int WIDE = 0xffff;
+
   static void writeHead(byte[] page, int at, WireWriter out) {
     int filters = Subscriptions.filtersLength(page, at);
     boolean spared = Subscriptions.has(page, at, Subscriptions.SPARED);
@@ -50,7 +53,7 @@ record SnapshotExtras(int parts, byte[] filters, byte[] owner, int spares, long 
             | (Subscriptions.has(page, at, Subscriptions.EXISTING) ? EXISTING : 0)
             | (hasReach(page, at) ? REACH : 0));
     if (filters > 0) {
-      out.u16(filters).raw(page, Subscriptions.filtersFrom(page, at), filters);
+      writeSection(page, Subscriptions.filtersFrom(page, at), filters, out);
     }
     if (Picky.isRare(page, at)) {
       List<Long> gates =
@@ -58,7 +61,7 @@ record SnapshotExtras(int parts, byte[] filters, byte[] owner, int spares, long 
       out.varint(gates.indexOf(Picky.gate(page, at)));
     }
     if (owner.length > 0) {
-      out.u16(owner.length).raw(owner, 0, owner.length);
+      writeSection(owner, 0, owner.length, out);
     }
     if (spared) {
       out.u8(Subscriptions.places(page, at) - Spares.k(page, at)).i64(Spares.cap(page, at));
@@ -119,8 +122,17 @@ record SnapshotExtras(int parts, byte[] filters, byte[] owner, int spares, long 
     return new SnapshotExtras(parts, filters, owner, spares, cap, gate);
   }
 
+  private static void writeSection(byte[] data, int from, int length, WireWriter out) {
+    out.u16(Math.min(length, WIDE));
+    if (length >= WIDE) {
+      out.varint(length);
+    }
+    out.raw(data, from, length);
+  }
+
   private static byte[] readSection(WireReader in) {
-    int length = in.u16();
+    int narrow = in.u16();
+    int length = narrow == WIDE ? in.varint() : narrow;
     int from = in.skip(length);
     return Arrays.copyOfRange(in.array(), from, from + length);
   }

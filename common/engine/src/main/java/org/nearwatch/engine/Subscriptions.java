@@ -20,7 +20,7 @@ import org.nearwatch.core.wire.Bytes;
  * 44 the {@link ResultSlots}, with k places and one for each spare
  *    anchor: int    lane: u16    terms: ints
  *    the {@link Spares}                                                only if SPARED
- *    what is {@link Picky}, and the {@link Filters}                    only if FILTERED
+ *    what is {@link Picky}, a length as an int, the {@link Filters}    only if FILTERED
  *    the owner, after its length as a u16                              only if OWNED
  *    keywords, after their length as a u16                             only if SPELLED
  * </pre>
@@ -85,6 +85,9 @@ final class Subscriptions {
 
   /** An entry of {@link #revisedAt}, in a table that has just doubled. */
   static final int REVISION_BYTES = 44;
+
+  /** What comes before the filters. */
+  private static final int FILTERS_HEAD = Picky.BYTES + Integer.BYTES;
 
   final Arena arena = new Arena();
   final AddressTable byPosition;
@@ -151,8 +154,7 @@ final class Subscriptions {
     int bytes =
         (RESULTS + places * ResultSlots.ENTRY_BYTES + TERMS + 4 * termCount)
             + (shape.spares > 0 ? Spares.bytes(shape.k, places) : 0)
-            + (shape.filters.length > 0 ? Picky.BYTES : 0)
-            + sectionBytes(shape.filters.length)
+            + (shape.filters.length > 0 ? FILTERS_HEAD + shape.filters.length : 0)
             + sectionBytes(shape.owner.length)
             + sectionBytes(spelledBytes);
     int record = arena.allocate(Blocks.units(bytes));
@@ -180,7 +182,8 @@ final class Subscriptions {
     }
     if (shape.filters.length > 0) {
       Picky.format(page, at);
-      putSection(page, filtersFrom(page, at), shape.filters, 0, shape.filters.length);
+      Bytes.setInt(page, filtersFrom(page, at) - Integer.BYTES, shape.filters.length);
+      System.arraycopy(shape.filters, 0, page, filtersFrom(page, at), shape.filters.length);
     }
     if (shape.owner.length > 0) {
       putSection(page, ownerFrom(page, at), shape.owner, 0, shape.owner.length);
@@ -579,16 +582,16 @@ final class Subscriptions {
   }
 
   static int filtersFrom(byte[] page, int at) {
-    return sparesEnd(page, at) + (has(page, at, FILTERED) ? Picky.BYTES : 0) + 2;
+    return sparesEnd(page, at) + (has(page, at, FILTERED) ? FILTERS_HEAD : 0);
   }
 
   /** Zero unless the record is {@link #FILTERED}. */
   static int filtersLength(byte[] page, int at) {
-    return has(page, at, FILTERED) ? Bytes.getU16(page, filtersFrom(page, at) - 2) : 0;
+    return has(page, at, FILTERED) ? Bytes.getInt(page, filtersFrom(page, at) - Integer.BYTES) : 0;
   }
 
   private static int ownerFrom(byte[] page, int at) {
-    return filtersFrom(page, at) + sectionBytes(filtersLength(page, at));
+    return filtersFrom(page, at) + filtersLength(page, at) + 2;
   }
 
   /** Empty unless the record is {@link #OWNED}. */

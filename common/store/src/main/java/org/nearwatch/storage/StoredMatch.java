@@ -49,6 +49,8 @@ public record StoredMatch(
         where,
         0,
         where.length,
+        latE7,
+        lonE7,
         attributes.array(),
         attributes.arrayOffset(),
         attributes.capacity());

@@ -9,6 +9,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.alerts.protocol.Alert;
 import org.nearwatch.alerts.protocol.AlertFrame;
+import org.nearwatch.core.geo.Bounds;
 import org.nearwatch.core.geo.Box;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.ImpliedKeywords;
@@ -60,7 +61,9 @@ final class AlertSearch {
     y = pin[1];
     z = pin[2];
     cap = facts.cap();
-    box = Box.ofCircle(key.latE7(), key.lonE7(), cap);
+    long circle = Box.ofCircle(key.latE7(), key.lonE7(), cap);
+    Bounds area = Where.bounds(facts.where());
+    box = area != null && Box.cells(area.box()) < Box.cells(circle) ? area.box() : circle;
 
     WireWriter out = new WireWriter().raw(facts.where(), 0, facts.where().length);
     wordsAt = out.size();

@@ -72,7 +72,15 @@ final class JudgedPost {
 
   /** The filter is the array's start. */
   boolean passes(byte[] where, int to) {
-    return Where.passes(where, 0, to, record, attributesFrom, attributesTo);
+    return Where.passes(
+        where,
+        0,
+        to,
+        Records.latE7(record, 0),
+        Records.lonE7(record, 0),
+        record,
+        attributesFrom,
+        attributesTo);
   }
 
   boolean mentions(byte[] keyword, int from, int to) {

@@ -80,8 +80,15 @@ public final class Box {
       return of(south, height, 0, MASK);
     }
     long sideways = (long) ((StrictMath.asin(sine) + MARGIN_RADIANS) / Sphere.RADIANS_PER_E7) + 1;
-    long west = unwrappedColumn(lonE7 - sideways);
-    return of(south, height, (int) west & MASK, (int) (unwrappedColumn(lonE7 + sideways) - west));
+    return ofRange(latE7 - reach, latE7 + reach, lonE7 - sideways, lonE7 + sideways);
+  }
+
+  /** The east is no less than the west, so either may lie past the date line. */
+  static long ofRange(long southE7, long northE7, long westE7, long eastE7) {
+    int south = row(southE7);
+    long west = unwrappedColumn(westE7);
+    int width = (int) Math.min(MASK, unwrappedColumn(eastE7) - west);
+    return of(south, row(northE7) - south, (int) west & MASK, width);
   }
 
   /** The smallest box round both. */

@@ -73,6 +73,9 @@ public final class Records {
   public static final int MAX_K = 20;
   public static final int MAX_KEYWORDS = 5;
 
+  /** The entries of {@code all}. More than {@link #MAX_KEYWORDS} need {@link #SEARCH_LEVEL}. */
+  public static final int MAX_DEMANDS = 8;
+
   /** A subscribe's words hold each keyword in up to 16 spellings, and each counts as a keyword. */
   public static final int MAX_SPELLINGS = 16 * MAX_KEYWORDS;
 

@@ -9,7 +9,8 @@ import org.nearwatch.core.wire.WireWriter;
  * The remove record. It repeats its post's location and stored words, so it is routed to every copy
  * that can hold the post. It may have the {@link AttributeCodes} of all the post's attributes, so
  * that it need not visit those who would not have taken the post. One that a {@linkplain #replaced
- * replacement} makes has the attributes themselves instead. The reason's two high bits say which.
+ * replacement} makes has the attributes themselves instead, as does one whose post's lists have too
+ * many codes to count. The reason's two high bits say which.
  *
  * <pre>
  *   after the words:  the post's position:8  reason:1  [count:1  each: name:4  code:4]  the post's id
@@ -40,7 +41,9 @@ public final class Removal {
     AttributeCodes.forEach(post, (name, code) -> codes.i32(name).i32(code));
     int count = codes.size() / PAIR_BYTES;
     WireWriter out = new WireWriter().i64(position);
-    if (count == 0 || count > 0xff) {
+    if (count > 0xff) {
+      return withValues(position, post, reason);
+    } else if (count == 0) {
       out.u8(reason.ordinal());
     } else {
       out.u8(reason.ordinal() | HAS_CODES).u8(count).raw(codes.array(), 0, codes.size());
@@ -54,12 +57,16 @@ public final class Removal {
    * attributes stand here and not in the new post, so that they are erased along with its words.
    */
   public static byte[] replaced(long position, byte[] post) {
+    return withValues(position, post, Reason.REPLACED);
+  }
+
+  private static byte[] withValues(long position, byte[] post, Reason reason) {
     int from = PostFacts.attributesFrom(post, 0);
     int length = Records.bodyFrom(post, 0) - from;
     if (length == 0) {
-      return of(position, post, Reason.REPLACED);
+      return of(position, post, reason);
     }
-    WireWriter out = new WireWriter().i64(position).u8(Reason.REPLACED.ordinal() | HAS_VALUES);
+    WireWriter out = new WireWriter().i64(position).u8(reason.ordinal() | HAS_VALUES);
     return finish(post, out.i32(length).raw(post, from, length));
   }
 
@@ -99,7 +106,7 @@ public final class Removal {
     return has(data, Records.wordsTo(data, at), HAS_CODES);
   }
 
-  /** A reader of the attributes of a {@linkplain #replaced replaced} post, or else of nothing. */
+  /** A reader of the post's attributes if it has them, or else of nothing. */
   public static WireReader attributes(byte[] data, int at) {
     int wordsTo = Records.wordsTo(data, at);
     int length = wordsTo + COUNT;
@@ -131,7 +138,7 @@ public final class Removal {
     var in = new WireReader(data, from, at + length - from);
     long post = in.i64();
     int reason = in.u8();
-    if (reason == (Reason.REPLACED.ordinal() | HAS_VALUES)) {
+    if (reason >= HAS_VALUES && reason < HAS_VALUES + REASONS.length) {
       int bytes = in.i32();
       PostFacts.checkAttributes(new WireReader(data, in.skip(bytes), bytes));
     } else if ((reason & ~HAS_CODES) >= REASONS.length) {

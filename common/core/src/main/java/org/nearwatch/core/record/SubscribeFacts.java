@@ -20,7 +20,7 @@ import org.nearwatch.core.wire.WireWriter;
  * @param existing whether live posts from before it count too. It then has spares
  * @param cap the largest rank of a match, or infinity; see {@link Sphere#largestRankWithin}
  * @param keywords how many of the words' fields are spellings of its keywords
- * @param all how many of the next fields spell each keyword of {@code all}
+ * @param all how many of the next fields spell each entry of {@code all}
  * @param owner escaped as for JSON, without quotes; empty if it has none
  */
 public record SubscribeFacts(
@@ -168,7 +168,7 @@ public record SubscribeFacts(
         && (facts.spares > 0 || !facts.existing)
         && facts.keywords >= 1
         && facts.keywords <= Records.MAX_SPELLINGS
-        && facts.all.length <= Records.MAX_KEYWORDS
+        && facts.all.length <= Records.MAX_DEMANDS
         && Arrays.stream(facts.all).allMatch(size -> size > 0)
         && facts.keywords + Arrays.stream(facts.all).sum() <= fields(data, at);
   }

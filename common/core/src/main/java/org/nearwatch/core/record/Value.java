@@ -3,6 +3,10 @@ package org.nearwatch.core.record;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
 import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
@@ -15,6 +19,7 @@ import org.nearwatch.core.wire.WireWriter;
  *   boolean, string   tag  json
  *   number            tag  nearest double:8  json
  *   large number      tag  nearest double:8  what that is short by:8  json
+ *   list              tag  length  each element, which is no list
  * </pre>
  *
  * <p>Numbers are compared as doubles, so 1 is 1.0. From 2^53 on doubles skip whole numbers, and the
@@ -23,11 +28,26 @@ import org.nearwatch.core.wire.WireWriter;
  * strings are compared by their bytes.
  *
  * @param json as it is shown, with a string's quotes. Equal strings must be escaped alike
+ * @param elements empty unless it is a list. Only a post has one, from {@link Records#SEARCH_LEVEL}
  */
-public record Value(String json) {
+public record Value(String json, List<Value> elements) {
   private static final int LITERAL = 0;
   private static final int NUMBER = 1;
   private static final int LARGE_NUMBER = 2;
+  private static final int LIST = 4;
+
+  /** These bits of a tag count the doubles that follow it. */
+  private static final int DOUBLES = 3;
+
+  public Value(String json) {
+    this(json, List.of());
+  }
+
+  /** There must be an element. */
+  public static Value listOf(List<Value> elements) {
+    String json = elements.stream().map(Value::json).collect(Collectors.joining(",", "[", "]"));
+    return new Value(json, List.copyOf(elements));
+  }
 
   public boolean isNumber() {
     return json.charAt(0) == '-' || Character.isDigit(json.charAt(0));
@@ -41,11 +61,17 @@ public record Value(String json) {
   byte[] encoded() {
     WireWriter out = new WireWriter();
     write(out);
-    return out.array();
+    return out.toBytes();
   }
 
   /** A number must be finite as a double. */
   void write(WireWriter out) {
+    if (!elements.isEmpty()) {
+      WireWriter list = new WireWriter();
+      elements.forEach(element -> element.write(list));
+      out.u8(LIST).bytes(list.array(), 0, list.size());
+      return;
+    }
     double number = isNumber() ? Double.parseDouble(json) : 0;
     if (!isNumber()) {
       out.u8(LITERAL);
@@ -60,35 +86,70 @@ public record Value(String json) {
   }
 
   static Value read(WireReader in) {
-    int length = skipToJson(in);
-    return new Value(new String(in.array(), in.skip(length), length, UTF_8));
+    int at = in.offset();
+    int length = skipToBytes(in);
+    int from = in.skip(length);
+    if (!isList(in.array(), at)) {
+      return new Value(new String(in.array(), from, length, UTF_8));
+    }
+    List<Value> elements = new ArrayList<>();
+    for (var list = new WireReader(in.array(), from, length); list.hasMore(); ) {
+      elements.add(read(list));
+    }
+    return listOf(elements);
   }
 
-  /** Passes over a value, and returns its offset. */
+  /** Checks a value and passes over it, and returns its offset. */
   static int skip(WireReader in) {
     int at = in.offset();
-    in.skip(skipToJson(in));
+    int length = skipToBytes(in);
+    int from = in.skip(length);
+    if (isList(in.array(), at)) {
+      var list = new WireReader(in.array(), from, length);
+      do {
+        skipSingle(list);
+      } while (list.hasMore());
+    }
     return at;
   }
 
-  private static int skipToJson(WireReader in) {
+  /** The same for one that must be no list. */
+  static int skipSingle(WireReader in) {
+    int at = in.offset();
+    in.skip(skipToBytes(in));
+    if (isList(in.array(), at)) {
+      throw new MalformedException("a list stands for a single value");
+    }
+    return at;
+  }
+
+  private static int skipToBytes(WireReader in) {
     int tag = in.u8();
-    if (tag > LARGE_NUMBER) {
+    if (tag > LARGE_NUMBER && tag != LIST) {
       throw new MalformedException(tag + " names no kind of value");
     }
-    in.skip(tag * Double.BYTES);
+    in.skip((tag & DOUBLES) * Double.BYTES);
     return in.varint();
   }
 
   static boolean isNumber(byte[] data, int at) {
-    return data[at] != LITERAL;
+    return (data[at] & DOUBLES) != 0;
+  }
+
+  static boolean isList(byte[] data, int at) {
+    return data[at] == LIST;
   }
 
   // These read bytes that have been checked, and take no reader, since filters call them in a hot
   // loop.
 
   static int end(byte[] data, int at) {
-    return afterBytes(data, at + 1 + data[at] * Double.BYTES);
+    return afterBytes(data, at + 1 + (data[at] & DOUBLES) * Double.BYTES);
+  }
+
+  /** Where a list's elements begin. Any other value is its own only element. */
+  static int firstElement(byte[] data, int at) {
+    return isList(data, at) ? afterVarint(data, at + 1) : at;
   }
 
   /** The end of some bytes that follow their length. */
@@ -129,6 +190,14 @@ public record Value(String json) {
     return (isNumber(one, from) && isNumber(other, otherAt))
         ? compareNumbers(one, from, other, otherAt) == 0
         : beginsWith(other, otherAt, one, from, to);
+  }
+
+  /** An order in which values that are the {@link #same} tie, as do a few large numbers. */
+  static int order(byte[] one, int at, byte[] other, int otherAt) {
+    if (isNumber(one, at) && isNumber(other, otherAt)) {
+      return (int) Math.signum(part(one, at, 0) - part(other, otherAt, 0));
+    }
+    return Arrays.compare(one, at, end(one, at), other, otherAt, end(other, otherAt));
   }
 
   static int compareNumbers(byte[] one, int at, byte[] other, int otherAt) {

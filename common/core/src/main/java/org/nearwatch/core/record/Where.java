@@ -2,21 +2,37 @@ package org.nearwatch.core.record;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.geo.Area;
+import org.nearwatch.core.geo.Bounds;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
 /**
- * A filter on a post's attributes. It is tested as it is encoded, so it can lie anywhere.
+ * A filter on a post's attributes and place. It is tested as it is encoded, so it can lie anywhere.
  *
  * <pre>
  *   each condition:  name  count  values      with a count of 1 or more
  *                    name  0  ends:1  [min]  [max]
+ *                    name  0  form:1  length  a {@link ValueSet}
+ *                    0     0  form:1  length  an {@link Area}
  * </pre>
+ *
+ * <p>The last two need {@link Records#SEARCH_LEVEL}. An attribute that is a list meets values or a
+ * range if one of its elements does.
  */
 public final class Where {
+  /** A list of more values is a {@link ValueSet}. */
+  public static final int MAX_PLAIN_VALUES = 20;
+
   static final int MIN = 1;
   static final int MAX = 2;
+
+  // The forms, which follow the values that the ends of a range can have.
+  static final int ANY_OF = 4;
+  static final int ALL_OF = 5;
+  private static final int NONE_OF = 6;
+  private static final int AREA = 7;
 
   private static final int FAILS = Integer.MAX_VALUE;
 
@@ -24,7 +40,30 @@ public final class Where {
 
   /** Requires the attribute to equal one of these values, of which there must be at least one. */
   public Where anyOf(String name, List<Value> values) {
+    if (values.size() > MAX_PLAIN_VALUES) {
+      return add(name, ANY_OF, ValueSet.of(values));
+    }
     out.string(name).list(values, Value::write);
+    return this;
+  }
+
+  /** Requires the attribute to be a list that has each of these values. */
+  public Where allOf(String name, List<Value> values) {
+    return add(name, ALL_OF, ValueSet.of(values));
+  }
+
+  /** Requires the attribute to be absent, or to have none of these values. */
+  public Where noneOf(String name, List<Value> values) {
+    return add(name, NONE_OF, ValueSet.of(values));
+  }
+
+  /** Requires the post to lie in an area. Call it last, since that can be the dearest test. */
+  public Where inside(Area area) {
+    return add("", AREA, area.toBytes());
+  }
+
+  private Where add(String name, int form, byte[] bytes) {
+    out.string(name).varint(0).u8(form).bytes(bytes);
     return this;
   }
 
@@ -50,17 +89,45 @@ public final class Where {
   public static boolean passes(byte[] filter, int from, int to, byte[] post, int at) {
     return from == to
         || passes(
-            filter, from, to, post, PostFacts.attributesFrom(post, at), Records.bodyFrom(post, at));
+            filter,
+            from,
+            to,
+            Records.latE7(post, at),
+            Records.lonE7(post, at),
+            post,
+            PostFacts.attributesFrom(post, at),
+            Records.bodyFrom(post, at));
   }
 
-  /** The same, given just the range of the post's attributes. Both must have been checked. */
+  /** The same, given just the post's place and the range of its attributes, all checked. */
   public static boolean passes(
-      byte[] filter, int from, int to, byte[] attributes, int attributesFrom, int attributesTo) {
+      byte[] filter,
+      int from,
+      int to,
+      int latE7,
+      int lonE7,
+      byte[] attributes,
+      int attributesFrom,
+      int attributesTo) {
     int at = from;
     while (at < to) {
       int nameEnd = Value.afterBytes(filter, at);
       int value = find(filter, at, nameEnd, attributes, attributesFrom, attributesTo);
-      at = value < 0 ? FAILS : afterCondition(filter, nameEnd, attributes, value);
+      int form = filter[nameEnd] == 0 ? filter[nameEnd + 1] : 0;
+      if (form < ANY_OF) {
+        at = value < 0 ? FAILS : afterPlain(filter, nameEnd, attributes, value);
+        continue;
+      }
+      int start = Value.afterVarint(filter, nameEnd + 2);
+      int end = Value.afterBytes(filter, nameEnd + 2);
+      boolean holds =
+          switch (form) {
+            case ANY_OF -> value >= 0 && hasAny(filter, start, attributes, value);
+            case ALL_OF -> value >= 0 && hasAll(filter, start, attributes, value);
+            case NONE_OF -> value < 0 || !hasAny(filter, start, attributes, value);
+            default -> Area.contains(filter, start, end, latE7, lonE7);
+          };
+      at = holds ? end : FAILS;
     }
     return at != FAILS;
   }
@@ -101,8 +168,46 @@ public final class Where {
     return -1;
   }
 
-  /** Tests a value, and gives the end of the condition or {@link #FAILS}. */
-  private static int afterCondition(byte[] filter, int from, byte[] attributes, int value) {
+  private static boolean hasAny(byte[] filter, int set, byte[] attributes, int value) {
+    int end = Value.end(attributes, value);
+    for (int at = Value.firstElement(attributes, value); at < end; at = Value.end(attributes, at)) {
+      if (ValueSet.has(filter, set, attributes, at)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean hasAll(byte[] filter, int set, byte[] attributes, int list) {
+    int end = Value.end(attributes, list);
+    boolean holds = Value.isList(attributes, list);
+    for (int i = 0; holds && i < ValueSet.size(filter, set); i++) {
+      int wanted = ValueSet.value(filter, set, i);
+      int at = Value.firstElement(attributes, list);
+      while (at < end && !Value.same(filter, wanted, Value.end(filter, wanted), attributes, at)) {
+        at = Value.end(attributes, at);
+      }
+      holds = at < end;
+    }
+    return holds;
+  }
+
+  /** Tests an attribute for values or a range, and gives the end of those or {@link #FAILS}. */
+  private static int afterPlain(byte[] filter, int from, byte[] attributes, int value) {
+    if (!Value.isList(attributes, value)) {
+      return afterElement(filter, from, attributes, value);
+    }
+    int end = Value.end(attributes, value);
+    int after = FAILS;
+    for (int at = Value.firstElement(attributes, value);
+        at < end && after == FAILS;
+        at = Value.end(attributes, at)) {
+      after = afterElement(filter, from, attributes, at);
+    }
+    return after;
+  }
+
+  private static int afterElement(byte[] filter, int from, byte[] attributes, int value) {
     int count = Value.varint(filter, from);
     int at = Value.afterVarint(filter, from);
     boolean holds = count == 0 && Value.isNumber(attributes, value);
@@ -122,17 +227,43 @@ public final class Where {
     return holds ? at : FAILS;
   }
 
+  /** The bounds of a filter's area, if it has one. */
+  public static @Nullable Bounds bounds(byte[] filter) {
+    for (var in = new WireReader(filter); in.hasMore(); ) {
+      int at = in.offset();
+      if (checkCondition(in) == AREA) {
+        return Area.bounds(filter, Value.afterVarint(filter, Value.afterBytes(filter, at) + 2));
+      }
+    }
+    return null;
+  }
+
   /** Throws {@link MalformedException} unless all that is left to read is a filter. */
   public static void check(WireReader in) {
     while (in.hasMore()) {
-      in.skip(in.varint());
-      int count = in.varint();
-      int ends = count == 0 ? Integer.bitCount(in.u8() & (MIN | MAX)) : 0;
-      for (int left = count + ends; left > 0; left--) {
-        if (!Value.isNumber(in.array(), Value.skip(in)) && ends > 0) {
+      var _ = checkCondition(in);
+    }
+  }
+
+  /** Passes over one, and gives its form, or less than any. */
+  private static int checkCondition(WireReader in) {
+    in.skip(in.varint());
+    int countAt = in.offset();
+    int count = in.varint();
+    int form = count == 0 ? in.u8() : 0;
+    if (form > AREA || (count == 0 && in.array()[countAt] != 0)) {
+      throw new MalformedException("a condition has no known form");
+    } else if (form == AREA) {
+      Area.check(in.section());
+    } else if (form >= ANY_OF) {
+      ValueSet.check(in.section());
+    } else {
+      for (int left = count + Integer.bitCount(form); left > 0; left--) {
+        if (!Value.isNumber(in.array(), Value.skipSingle(in)) && count == 0) {
           throw new MalformedException("a range ends at something other than a number");
         }
       }
     }
+    return form;
   }
 }

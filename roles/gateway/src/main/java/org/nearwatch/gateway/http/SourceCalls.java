@@ -10,8 +10,8 @@ import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.ClaimSender;
 import org.nearwatch.gateway.json.Answers;
 import org.nearwatch.gateway.json.Limits;
+import org.nearwatch.gateway.json.Op;
 import org.nearwatch.gateway.json.SourceJson;
-import org.nearwatch.gateway.json.WriteParser;
 
 /** Claims a source, or tells its epoch. */
 final class SourceCalls {
@@ -35,7 +35,7 @@ final class SourceCalls {
         };
     exchange.readBody(
         Limits.WRITE_BYTES,
-        WriteParser::tooLong,
+        Op.POST::tooLong,
         Body.whole(
             body -> send(exchange, SourceJson.claim(source, body.array(), body.size()), answer)));
   }

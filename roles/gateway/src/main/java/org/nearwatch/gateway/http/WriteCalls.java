@@ -53,11 +53,11 @@ final class WriteCalls {
   }
 
   void single(Exchange exchange, Op op) {
-    single(exchange, body -> desks.get().parser().parse(op, body.array(), 0, body.size()));
+    single(exchange, op, body -> desks.get().parser().parse(op, body.array(), 0, body.size()));
   }
 
   void put(Exchange exchange, String id) {
-    single(exchange, body -> desks.get().parser().parsePut(id, body.array(), body.size()));
+    single(exchange, Op.PUT, body -> desks.get().parser().parsePut(id, body.array(), body.size()));
   }
 
   void withdraw(Exchange exchange, String id, @Nullable String key) {
@@ -69,12 +69,12 @@ final class WriteCalls {
         seal);
   }
 
-  private void single(Exchange exchange, Function<WireWriter, Line.Good> parse) {
+  private void single(Exchange exchange, Op op, Function<WireWriter, Line.Good> parse) {
     Seal seal = shared.node().seal();
     var sender = new WriteSender(shared, exchange);
     exchange.readBody(
-        Limits.WRITE_BYTES,
-        WriteParser::tooLong,
+        op.mostBytes(),
+        op::tooLong,
         Body.whole(
             body -> {
               Line.Good line = parse.apply(body);

@@ -4,37 +4,34 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.geo.Area;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.ImpliedKeywords;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.Tags;
 import org.nearwatch.core.record.Terms;
-import org.nearwatch.core.record.Value;
-import org.nearwatch.core.record.Where;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.gateway.Problem;
 
 /** Reads a subscribe's optional fields. Reusable, and confined to one thread. */
 final class FilterFields {
-  private static final String RANGE_RULE = "a range with min, max or both";
-
-  private final KeywordList all = new KeywordList("all");
-  private final KeywordList none = new KeywordList("none");
+  private final KeywordList all = new KeywordList("all", Records.MAX_DEMANDS);
+  private final KeywordList none = new KeywordList("none", Records.MAX_KEYWORDS);
 
   /** Each field that was given, as JSON, in an order that makes a retry's bytes the same. */
   private final SortedMap<String, String> given = new TreeMap<>();
 
-  private Where where = new Where();
+  private WhereField conditions = new WhereField();
+  private @Nullable Area area;
+  private boolean hasAlternatives;
   private double cap;
   private boolean existing;
   private byte[] owner = new byte[0];
@@ -54,7 +51,9 @@ final class FilterFields {
     all.clear();
     none.clear();
     given.clear();
-    where = new Where();
+    conditions = new WhereField();
+    area = null;
+    hasAlternatives = false;
     cap = Double.POSITIVE_INFINITY;
     existing = false;
     owner = new byte[0];
@@ -75,7 +74,22 @@ final class FilterFields {
 
   /** Whether they ask enough of a post for a search with no keywords. */
   boolean narrow() {
-    return all.spellingCount() > 0 || where.toBytes().length > 0 || given.containsKey("within_m");
+    return all.spellingCount() > 0
+        || conditions.where.toBytes().length > 0
+        || area != null
+        || given.containsKey("within_m");
+  }
+
+  /** Something that they ask of a post which needs {@link Records#SEARCH_LEVEL}, or null. */
+  @Nullable String fuller() {
+    if (area != null) {
+      return "area";
+    } else if (hasAlternatives) {
+      return "a list within all";
+    }
+    return all.sizes().length > Records.MAX_KEYWORDS
+        ? "an all with more than " + Records.MAX_KEYWORDS + " entries"
+        : conditions.fuller;
   }
 
   void read(String field, ObjectReader value) throws IOException {
@@ -84,9 +98,10 @@ final class FilterFields {
     String json =
         switch (field) {
           case "within_m" -> distance(value);
-          case "where" -> conditions(value);
-          case "all" -> keywords(value, all);
-          case "none" -> keywords(value, none);
+          case "where" -> conditions.read(value);
+          case "area" -> area(value);
+          case "all" -> all(value);
+          case "none" -> none(value);
           case "existing" -> existing(value);
           case "owner" -> owner(value);
           case "alert" -> alert(value);
@@ -139,70 +154,58 @@ final class FilterFields {
     return String.valueOf(isPaused());
   }
 
-  private static String keywords(ObjectReader value, KeywordList into) throws IOException {
+  private String area(ObjectReader value) throws IOException {
+    AreaField field = AreaField.read(value);
+    area = field.area();
+    return field.json();
+  }
+
+  private String none(ObjectReader value) throws IOException {
     var json = new StringJoiner(",", "[", "]");
     value.requireArray();
     while (value.nextString()) {
-      into.add(value);
-      json.add('"' + JsonOut.escape(value.parser.getText()) + '"');
+      none.add(value);
+      json.add(quoted(value));
     }
-    into.check(0);
+    none.check(0);
     return json.toString();
   }
 
-  private String conditions(ObjectReader value) throws IOException {
-    SortedMap<String, String> json = new TreeMap<>();
-    value.forEachAttribute(Limits.CONDITIONS, name -> json.put(name, condition(name, value)));
-    return object(json, "{", "}");
-  }
-
-  private String condition(String name, ObjectReader value) throws IOException {
-    if (value.parser.currentToken() == JsonToken.START_OBJECT) {
-      return range(name, value);
-    }
-    if (value.parser.currentToken() != JsonToken.START_ARRAY) {
-      Value one = value.attributeValue();
-      where.anyOf(name, List.of(one));
-      return one.json();
-    }
-    List<Value> values = new ArrayList<>();
+  private String all(ObjectReader value) throws IOException {
+    var json = new StringJoiner(",", "[", "]");
+    value.requireArray();
     while (value.nextElement()) {
-      values.add(value.attributeValue());
+      if (value.parser.currentToken() == JsonToken.START_ARRAY) {
+        json.add(alternatives(value));
+      } else if (value.parser.currentToken() == JsonToken.VALUE_STRING) {
+        all.add(value);
+        json.add(quoted(value));
+      } else {
+        throw Problem.invalid("all must hold only strings and lists of them, got " + value.shown());
+      }
     }
-    if (values.isEmpty() || values.size() > Limits.CONDITION_VALUES) {
-      String rule = "a list of 1 to " + Limits.CONDITION_VALUES + " values";
-      throw Problem.invalid(value.field(), rule, String.valueOf(values.size()));
-    }
-    where.anyOf(name, values);
-    return values.stream().map(Value::json).collect(Collectors.joining(",", "[", "]"));
+    all.check(0);
+    return json.toString();
   }
 
-  private String range(String name, ObjectReader value) throws IOException {
-    String field = value.field();
-    Map<String, Value> ends = new HashMap<>();
-    SortedMap<String, String> json = new TreeMap<>();
-    value.forEachAttribute(
-        Integer.MAX_VALUE,
-        end -> {
-          if (!end.equals("min") && !end.equals("max")) {
-            throw Problem.invalid(field, RANGE_RULE, "one with " + Problem.quote(end));
-          } else if (!Double.isFinite(value.number())) {
-            throw value.broken("a finite number");
-          }
-          ends.put(end, value.attributeValue());
-          json.put(end, value.parser.getText());
-        });
-    Value min = ends.get("min");
-    Value max = ends.get("max");
-    if (min != null && max != null && min.isAbove(max)) {
-      String got = "min " + Problem.shorten(min.json()) + " and max " + Problem.shorten(max.json());
-      throw Problem.invalid(field, "a range whose min is at most its max", got);
+  private String alternatives(ObjectReader value) throws IOException {
+    var json = new StringJoiner(",", "[", "]");
+    hasAlternatives = true;
+    all.openEntry();
+    int count = 0;
+    for (; value.nextString(); count++) {
+      all.addAlternative(value, count);
+      json.add(quoted(value));
     }
-    where.between(name, min, max);
-    return object(json, "{", "}");
+    all.closeEntry(count);
+    return json.toString();
   }
 
-  private static String object(SortedMap<String, String> members, String open, String close) {
+  private static String quoted(ObjectReader value) throws IOException {
+    return '"' + JsonOut.escape(value.parser.getText()) + '"';
+  }
+
+  static String object(SortedMap<String, String> members, String open, String close) {
     return members.entrySet().stream()
         .map(member -> '"' + member.getKey() + "\":" + member.getValue())
         .collect(Collectors.joining(",", open, close));
@@ -217,13 +220,14 @@ final class FilterFields {
 
   /**
    * The subscribe's record, which has facts only if it needs them. With no keywords, the first of
-   * {@code all} takes their place, or else the {@link ImpliedKeywords} do.
+   * {@code all} takes their place, or else the {@link ImpliedKeywords} do. Call it once.
    */
   byte[] record(
       int latE7, int lonE7, int k, int spares, KeywordList keywords, byte[] data, byte[] body) {
     if (given.isEmpty() && spares == 0) {
       return Records.subscribe(latE7, lonE7, k, keywords.words(), body);
     }
+    byte[] where = (area == null ? conditions.where : conditions.where.inside(area)).toBytes();
     WireWriter words = new WireWriter();
     int sought = keywords.spellingCount();
     int[] demands = all.sizes();
@@ -231,7 +235,7 @@ final class FilterFields {
       sought = demands[0];
       demands = Arrays.copyOfRange(demands, 1, demands.length);
     } else if (sought == 0) {
-      byte[] implied = ImpliedKeywords.of(where.toBytes());
+      byte[] implied = ImpliedKeywords.of(where);
       sought = Records.countFields(implied, 0, implied.length);
       words.raw(implied, 0, implied.length);
     }
@@ -247,15 +251,22 @@ final class FilterFields {
           "at most " + Records.MAX_WORDS_BYTES + " bytes in all their spellings",
           words.size() + " bytes");
     }
+    int spellings = Records.countFields(words.array(), 0, words.size());
+    if (spellings > Records.MAX_TERMS) {
+      throw Problem.invalid(
+          "keywords, all and none",
+          "at most " + Records.MAX_TERMS + " spellings together (use spaces for hyphens)",
+          String.valueOf(spellings));
+    }
     var facts =
         new SubscribeFacts(
             spares,
             existing && k > 0,
-            cap,
+            area == null ? cap : Math.min(cap, area.greatestRank(latE7, lonE7)),
             sought,
             demands,
             owner,
-            where.toBytes(),
+            where,
             data.length == 0 ? tags : tags.with(Tags.Tag.DATA, data));
     return Records.subscribe(latE7, lonE7, k, words.toBytes(), facts, body);
   }

@@ -11,10 +11,11 @@ import org.nearwatch.words.KeywordSpellings;
 /** One list of a subscribe's keywords, such as {@code all}, in all their spellings. */
 final class KeywordList {
   private final String field;
+  private final int most;
   private final KeywordSpellings spellings = new KeywordSpellings();
 
-  /** How many spellings there are up to the end of each keyword. */
-  private final int[] ends = new int[Records.MAX_KEYWORDS + 1];
+  /** How many spellings there are up to the end of each entry. */
+  private final int[] ends;
 
   private byte[] words = new byte[0];
   private int count;
@@ -22,8 +23,10 @@ final class KeywordList {
   /** The first keyword that a post may have, but a subscription may not. */
   private @Nullable Problem broken;
 
-  KeywordList(String field) {
+  KeywordList(String field, int most) {
     this.field = field;
+    this.most = most;
+    ends = new int[most + 1];
   }
 
   void clear() {
@@ -37,7 +40,30 @@ final class KeywordList {
 
   /** Takes the string at which the reader stands. Only {@link #check} says if it is bad. */
   void add(ObjectReader value) throws IOException {
-    if (++count > Records.MAX_KEYWORDS || broken != null) {
+    openEntry();
+    spell(value, -1);
+  }
+
+  /** Begins an entry that is a list, of which a post must mention one. */
+  void openEntry() {
+    count++;
+  }
+
+  void addAlternative(ObjectReader value, int index) throws IOException {
+    if (index < Records.MAX_KEYWORDS) {
+      spell(value, index);
+    }
+  }
+
+  void closeEntry(int alternatives) {
+    if (broken == null && (alternatives == 0 || alternatives > Records.MAX_KEYWORDS)) {
+      String rule = "a list of 1 to " + Records.MAX_KEYWORDS + " strings";
+      broken = Problem.invalid(place(-1), rule, String.valueOf(alternatives));
+    }
+  }
+
+  private void spell(ObjectReader value, int alternative) throws IOException {
+    if (count > most || broken != null) {
       return;
     }
     String keyword = value.parser.getText();
@@ -49,14 +75,22 @@ final class KeywordList {
       ends[count] = Records.countFields(words, 0, words.length);
     } else {
       String got = (isLong ? length + " bytes: " : "") + value.shown();
-      broken = Problem.invalid(field + "[" + (count - 1) + "]", rule, got);
+      broken = Problem.invalid(place(alternative), rule, got);
     }
   }
 
+  /** The name of the last entry, or of one of its alternatives. */
+  private String place(int alternative) {
+    return field + "[" + (count - 1) + "]" + (alternative < 0 ? "" : "[" + alternative + "]");
+  }
+
   void check(int least) {
-    if (count < least || count > Records.MAX_KEYWORDS) {
-      String rule = (least == 0 ? "at most " : least + " to ") + Records.MAX_KEYWORDS + " strings";
-      throw Problem.invalid(field, rule, String.valueOf(count));
+    if (count < least || count > most) {
+      String rule = (least == 0 ? "at most " : least + " to ") + most;
+      throw Problem.invalid(
+          field,
+          rule + (most > Records.MAX_KEYWORDS ? " entries" : " strings"),
+          String.valueOf(count));
     }
     if (broken != null) {
       throw broken;
@@ -72,7 +106,7 @@ final class KeywordList {
     return ends[count];
   }
 
-  /** How many spellings each keyword has. */
+  /** How many spellings each entry has. */
   int[] sizes() {
     int[] sizes = new int[count];
     Arrays.setAll(sizes, i -> ends[i + 1] - ends[i]);

@@ -20,6 +20,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CoderResult;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -52,14 +53,17 @@ final class ObjectReader {
               StreamReadConstraints.builder()
                   .maxNestingDepth(Limits.DEPTH)
                   .maxNumberLength(Limits.WRITE_BYTES)
-                  .maxStringLength(Limits.WRITE_BYTES)
+                  .maxStringLength(Limits.LINE_BYTES)
                   .build())
           .build();
 
   private static final String NAME_RULE = "1 to " + Limits.NAME_BYTES + " bytes long";
   private static final String VALUE_RULE =
       "a finite number, true, false, or a string of at most " + Limits.NAME_BYTES + " bytes";
-  private static final String HUGE = "a string of over " + Limits.WRITE_BYTES + " characters";
+  private static final String LIST_RULE =
+      "a list of at most %d finite numbers and strings of at most %d bytes"
+          .formatted(Limits.ELEMENTS, Limits.NAME_BYTES);
+  private static final String HUGE = "a string of over " + Limits.LINE_BYTES + " characters";
 
   private record Scratch(CharsetDecoder decoder, CharBuffer text) {}
 
@@ -296,10 +300,17 @@ final class ObjectReader {
   @Nullable Value attributeUnlessEmpty() throws IOException {
     if (parser.currentToken() != JsonToken.START_ARRAY) {
       return attributeValue();
-    } else if (nextElement()) {
-      throw Problem.invalid(field, VALUE_RULE, "an array");
     }
-    return null;
+    List<Value> elements = new ArrayList<>();
+    while (nextElement()) {
+      if (!isNumberOrShortString()) {
+        throw Problem.invalid(field, LIST_RULE, "one with " + shown());
+      } else if (elements.size() == Limits.ELEMENTS) {
+        throw Problem.invalid(field, LIST_RULE, "more");
+      }
+      elements.add(attributeValue());
+    }
+    return elements.isEmpty() ? null : Value.listOf(elements);
   }
 
   /** The value, which names an attribute. It is given escaped. */
@@ -318,13 +329,18 @@ final class ObjectReader {
   }
 
   Value attributeValue() throws IOException {
-    if (parser.currentToken().isBoolean() || Double.isFinite(number())) {
-      return new Value(parser.getText());
-    } else if (parser.currentToken() != JsonToken.VALUE_STRING
-        || ByteBufUtil.utf8Bytes(parser.getText()) > Limits.NAME_BYTES) {
+    if (!parser.currentToken().isBoolean() && !isNumberOrShortString()) {
       throw broken(VALUE_RULE);
     }
-    return new Value('"' + JsonOut.escape(parser.getText()) + '"');
+    String text = parser.getText();
+    return new Value(
+        parser.currentToken() == JsonToken.VALUE_STRING ? '"' + JsonOut.escape(text) + '"' : text);
+  }
+
+  private boolean isNumberOrShortString() throws IOException {
+    return parser.currentToken() == JsonToken.VALUE_STRING
+        ? ByteBufUtil.utf8Bytes(parser.getText()) <= Limits.NAME_BYTES
+        : Double.isFinite(number());
   }
 
   void requireArray() throws IOException {

@@ -3,6 +3,7 @@ package org.nearwatch.gateway.json;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.nearwatch.gateway.Problem;
 
 /** A kind of write, and the fields of its body. */
 public enum Op {
@@ -16,6 +17,7 @@ public enum Op {
       "keywords",
       "k",
       "within_m",
+      "area",
       "where",
       "all",
       "none",
@@ -55,6 +57,19 @@ public enum Op {
     return IntStream.range(2, LINE_FIELDS.size())
         .map(i -> fields.contains(LINE_FIELDS.get(i)) ? 0 : 1 << i)
         .sum();
+  }
+
+  /** The longest that a write of this kind may be. */
+  public int mostBytes() {
+    return this == SUBSCRIBE ? Limits.SEARCH_BYTES : Limits.WRITE_BYTES;
+  }
+
+  /** The problem with a longer one. */
+  public Problem tooLong(String got) {
+    return Problem.invalid(
+        this == SUBSCRIBE ? "a subscription" : "a write",
+        "at most " + (mostBytes() >> 10) + " KiB (" + mostBytes() + " bytes)",
+        got);
   }
 
   public boolean addsPost() {

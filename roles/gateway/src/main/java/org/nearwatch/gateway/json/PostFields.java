@@ -43,6 +43,10 @@ final class PostFields {
     return !attributes.isEmpty();
   }
 
+  boolean hasList() {
+    return attributes.stream().anyMatch(each -> !each.value().elements().isEmpty());
+  }
+
   boolean expires() {
     return !expiresAt.isEmpty();
   }

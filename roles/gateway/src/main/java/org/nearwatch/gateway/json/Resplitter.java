@@ -74,15 +74,12 @@ public final class Resplitter implements Speller {
     var body = new RecordBody(subscribe, 0, subscribe.length);
     body.keywords.appendTo(strings.clear().raw("{\"keywords\":["));
     body.data.appendTo(strings.raw(body.data.isEmpty() ? "]" : "],")).raw('}');
-    Map<String, List<String>> lists = new HashMap<>();
+    Map<String, List<List<String>>> lists = new HashMap<>();
     try (JsonParser parser = json.createParser(strings.toString())) {
       parser.nextToken();
       for (String field; (field = parser.nextFieldName()) != null; parser.skipChildren()) {
         if (parser.nextToken() == JsonToken.START_ARRAY && KEYWORD_LISTS.contains(field)) {
-          List<String> typed = lists.computeIfAbsent(field, _ -> new ArrayList<>());
-          while (parser.nextToken() == JsonToken.VALUE_STRING) {
-            typed.add(parser.getText());
-          }
+          lists.put(field, entries(parser));
         }
       }
     }
@@ -96,9 +93,21 @@ public final class Resplitter implements Speller {
     return runs;
   }
 
-  private byte[] spell(List<String> typed) {
+  /** Reads an array of keywords, and of lists of them. */
+  private static List<List<String>> entries(JsonParser parser) throws IOException {
+    List<List<String>> entries = new ArrayList<>();
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      entries.add(
+          parser.currentToken() == JsonToken.START_ARRAY
+              ? entries(parser).stream().flatMap(List::stream).toList()
+              : List.of(parser.getText()));
+    }
+    return entries;
+  }
+
+  private byte[] spell(List<List<String>> entries) {
     sought.clear();
-    typed.forEach(sought::add);
+    entries.forEach(entry -> entry.forEach(sought::add));
     return sought.toBytes();
   }
 

@@ -39,7 +39,7 @@ public final class WriteParser {
   private final Words words;
   private final Words keywordWords;
   private final Spellings spellings = new Spellings();
-  private final KeywordList sought = new KeywordList("keywords");
+  private final KeywordList sought = new KeywordList("keywords", Records.MAX_KEYWORDS);
   private final PostFields postFields = new PostFields();
   private final FilterFields filters = new FilterFields();
   private final JsonOut escapedName = new JsonOut();
@@ -58,6 +58,10 @@ public final class WriteParser {
   private double lon;
   private int k;
   private int keywordCount;
+
+  /** Its length, as far as that counts against a limit. */
+  private int ownBytes;
+
   private boolean hasKeywords;
 
   /** For a cluster with no store. */
@@ -82,9 +86,9 @@ public final class WriteParser {
     keywordWords = splitter.get();
   }
 
-  /** The problem with a write of more than {@link Limits#WRITE_BYTES}. */
-  public static Problem tooLong(String got) {
-    return Problem.invalid("a write", "at most 16 KiB (" + Limits.WRITE_BYTES + " bytes)", got);
+  /** The problem with a line that is too long for any kind of write. */
+  static Problem tooLong(String got) {
+    return Problem.invalid("a write", "at most 16 KiB, or 64 KiB for a subscription", got);
   }
 
   /**
@@ -139,8 +143,10 @@ public final class WriteParser {
   }
 
   private Op read(@Nullable Op given, byte[] bytes, int from, int to) {
-    if (to - from > (given == null ? Limits.LINE_BYTES : Limits.WRITE_BYTES)) {
+    if (given == null && to - from > Limits.LINE_BYTES) {
       throw tooLong(to - from + " bytes");
+    } else if (given != null && to - from > given.mostBytes()) {
+      throw given.tooLong(to - from + " bytes");
     }
     reset();
     op = given;
@@ -150,8 +156,9 @@ public final class WriteParser {
     if (kind == null) {
       throw missing("op", Op.NAMES);
     }
-    if (to - from > Limits.WRITE_BYTES && to - from - addedBytes(kind) > Limits.WRITE_BYTES) {
-      throw tooLong(to - from - addedBytes(kind) + " bytes");
+    ownBytes = to - from - (given == null && to - from > Limits.WRITE_BYTES ? addedBytes(kind) : 0);
+    if (ownBytes > kind.mostBytes()) {
+      throw kind.tooLong(ownBytes + " bytes");
     }
     int foreign = given == null ? seen & kind.foreignLineFields() : 0;
     if (foreign != 0) {
@@ -293,6 +300,9 @@ public final class WriteParser {
     if (postFields.expires()) {
       keeping.get().requireStore("expires_at");
     }
+    if (postFields.hasList()) {
+      keeping.get().requireSearches("a list in attributes");
+    }
     PostFacts facts = postFields.facts();
     byte[] name = storedName(id);
     byte[] stored = respelled == null ? folded : respelled;
@@ -348,7 +358,9 @@ public final class WriteParser {
     } else if (!filters.narrow()) {
       throw missing(
           "keywords",
-          "1 to " + Records.MAX_KEYWORDS + " strings, unless there is all, where or within_m");
+          "1 to "
+              + Records.MAX_KEYWORDS
+              + " strings, unless there is all, where, within_m or area");
     }
     if (k == 0 && !filters.alerts()) {
       throw missing("k", "a whole number from 1 to " + Records.MAX_K + ", unless there is alert");
@@ -362,8 +374,11 @@ public final class WriteParser {
     if (filters.wantsExisting()) {
       cluster.requireStore("existing");
     }
+    String fuller = filters.fuller();
     if (filters.alerts() || filters.isPaused()) {
       cluster.requireSearches(filters.alerts() ? "alert" : "paused");
+    } else if (fuller != null || ownBytes > Limits.WRITE_BYTES) {
+      cluster.requireSearches(fuller == null ? "a subscription of over 16 KiB" : fuller);
     } else if (data.size() > 0 || !hasKeywords) {
       cluster.requireSearches(
           hasKeywords ? "a subscription's data" : "a subscription with no keywords");
@@ -418,7 +433,7 @@ public final class WriteParser {
     return Double.isNaN(degrees) ? "none" : Double.toString(degrees).replaceFirst("\\.0$", "");
   }
 
-  private static int e7(double degrees) {
+  static int e7(double degrees) {
     return (int) Math.round(degrees * 1e7);
   }
 

@@ -42,9 +42,10 @@ class OptionalFieldsTest {
       textBlock =
           """
           post      | "attributes":[1]                    | attributes must be an object, got an array
-          post      | "attributes":{"a":[{}]}             | attributes.a must be a finite number, true, false, or a string of at most 128 bytes, got an array
+          post      | "attributes":{"a":[{}]}             | attributes.a must be a list of at most 32 finite numbers and strings of at most 128 bytes, got one with an object
+          post      | "attributes":{"a":[1,true]}         | attributes.a must be a list of at most 32
           post      | "attributes":{"a":null,"a":2}       | attributes.a must be given once
-          subscribe | "where":{"a":[null]}                | where.a must be a list of 1 to 20 values, got 0
+          subscribe | "where":{"a":[null]}                | where.a must be a list of 1 to 200 values, got 0
           post      | "attributes":{"a":1e999}            | attributes.a must be a finite number
           post      | "attributes":{"a":{"b":1}}          | attributes.a must be a finite number
           post      | "attributes":{"a":1,"a":2}          | attributes.a must be given once
@@ -55,12 +56,24 @@ class OptionalFieldsTest {
           post      | "expires_at":1900000000             | expires_at must be a string
           post      | "within_m":5                        | field "within_m" is unknown
           subscribe | "within_m":0                        | within_m must be a positive number of metres, got 0
-          subscribe | "where":{"a":[]}                    | where.a must be a list of 1 to 20 values, got 0
+          subscribe | "where":{"a":[]}                    | where.a must be a list of 1 to 200 values, got 0
+          subscribe | "where":{"a":{"not":1}}             | where.a.not must be a list of 1 to 200 values, got 1
+          subscribe | "where":{"a":{"all":[1],"min":1}}   | just all or just not, got one with all and min
+          subscribe | "area":{"type":"Point"}             | area.type must be Polygon or MultiPolygon, got "Point"
+          subscribe | "area":{"type":"Polygon"}           | area must be a GeoJSON Polygon or MultiPolygon, or an object with bbox, got one with no coordinates
+          subscribe | "area":{"bbox":[1,5,2,4]}           | with south at most north
+          subscribe | "area":{"bbox":[1,2,3]}             | area.bbox must be [west, south, east, north]
+          subscribe | "area":{"coordinates":[[[0,0],[1,91],[1,0]]],"type":"Polygon"}    | area.coordinates[0][1] must be a longitude
+          subscribe | "area":{"coordinates":[[[0,0],[1,1],[0,0]]],"type":"Polygon"}     | area.coordinates[0] must be a ring of at least three
+          subscribe | "area":{"coordinates":[[[-91,0],[0,1],[90,0]]],"type":"Polygon"}  | got an edge of 181
+          subscribe | "area":{"coordinates":[[[0,0],[1,1],[1,0]]],"type":"MultiPolygon"} | area.coordinates[0][0] must be an array of points
+          subscribe | "all":["a",[]]                      | all[1] must be a list of 1 to 5 strings, got 0
+          subscribe | "all":[["a","?"]]                   | all[0][1] must be at least one word
           subscribe | "where":{"a":[[1]]}                 | where.a must be a finite number
           subscribe | "where":{"a":{"min":2,"max":1}}     | where.a must be a range whose min is at most its max
           subscribe | "where":{"a":{"min":"2"}}           | where.a.min must be a finite number, got "2"
-          subscribe | "where":{"a":{"lt":2}}              | where.a must be a range with min, max or both, got one with "lt"
-          subscribe | "all":["a","b","c","d","e","f"]     | all must be at most 5 strings, got 6
+          subscribe | "where":{"a":{"lt":2}}              | where.a must be a range with min, max or both, or an object with just all or just not, got one with "lt"
+          subscribe | "all":["a","b","c","d","e","f","g","h","i"] | all must be at most 8 entries, got 9
           subscribe | "none":["a","?"]                    | none[1] must be at least one word
           subscribe | "existing":"yes"                    | existing must be true or false
           subscribe | "alert":true                        | alert must be an object, got true
@@ -117,9 +130,10 @@ class OptionalFieldsTest {
         .hasSize(32);
     assertThatThrownBy(() -> post(",\"attributes\":" + names(33)))
         .hasMessageContaining("at most 32");
-    assertThat(SubscribeFacts.of(subscribe(",\"where\":" + names(8)).record(), 0).where())
+    assertThat(SubscribeFacts.of(subscribe(",\"where\":" + names(16)).record(), 0).where())
         .isNotEmpty();
-    assertThatThrownBy(() -> subscribe(",\"where\":" + names(9))).hasMessageContaining("at most 8");
+    assertThatThrownBy(() -> subscribe(",\"where\":" + names(17)))
+        .hasMessageContaining("at most 16");
   }
 
   @Test
@@ -276,6 +290,55 @@ class OptionalFieldsTest {
 
     assertThat(runs).hasSize(2 + facts.all().length);
     assertThat(IntStream.range(0, runs.size())).noneMatch(run -> words.add(run, runs.get(run)));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          post      | "attributes":{"a":[1]}
+          subscribe | "area":{"bbox":[1,2,3,4]}
+          subscribe | "all":[["a"]]
+          subscribe | "all":["a","b","c","d","e","f"]
+          subscribe | "where":{"a":{"not":[1]}}
+          subscribe | "where":{"a":{"all":[1]}}
+          subscribe | "where":{"a":[1,1,1,1,1,1,1,1,1,1,1,1,1,1,1,1,1,1,1,1,1]}
+          subscribe | "where":{"a":1,"b":1,"c":1,"d":1,"e":1,"f":1,"g":1,"h":1,"i":1}
+          """)
+  void whatTheLastReleaseCannotReadWaitsForTheUpgradeToBeFinalized(String op, String field) {
+    Function<String, Write> parse = op.equals("post") ? this::post : this::subscribe;
+    byte[] record = parse.apply("," + field).record();
+    Records.check(record, 0, record.length);
+
+    keeping = new Keeping(Keeping.Store.PRESENT, Records.SEARCH_LEVEL - 1);
+
+    assertThatThrownBy(() -> parse.apply("," + field)).hasMessageContaining("format level 3");
+    assertThat(parse.apply("").record()).isNotEmpty();
+  }
+
+  @Test
+  void aSearchMayHave64KiBAndNoMoreSpellingsThanARecordTakes() {
+    String fields = "\"k\":1,\"within_m\":1";
+    int room = Limits.SEARCH_BYTES - "{\"lat\":1,\"lon\":2,}".length() - fields.length();
+    String entry = "[" + "\"a-b c-d e-f g-h\",".repeat(5) + "null],";
+
+    assertThat(search(fields + " ".repeat(room)).record()).isEqualTo(search(fields).record());
+    assertThatThrownBy(() -> search(fields + " ".repeat(room + 1))).hasMessageContaining("64 KiB");
+    assertThat(search(fields + ",\"all\":[" + entry.repeat(3) + "null]").record()).isNotEmpty();
+    assertThatThrownBy(() -> search(fields + ",\"all\":[" + entry.repeat(3) + "\"z\"]"))
+        .hasMessageContaining("at most 240 spellings");
+  }
+
+  @Test
+  void eachListOfAllIsOneRunWhenItIsSpelledAgain() throws IOException {
+    byte[] search =
+        search("\"k\":1,\"all\":[[\"a\",\"b\"],\"c\",[\"d\"]],\"none\":[\"e\"]").record();
+
+    assertThat(new Resplitter().runsOf(search))
+        .extracting(run -> new String(run, UTF_8))
+        .containsExactly("a\nb", "c", "d", "e");
   }
 
   @Test

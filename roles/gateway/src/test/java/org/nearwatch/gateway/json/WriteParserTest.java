@@ -61,7 +61,7 @@ class WriteParserTest {
           {"op":"post","text":"open                                | in or after text: it ends too soon
           {"op":"subscribe","lat":0,"lon":0,"keywords":["a"]}      | k must be a whole number from 1 to 20, unless there is alert, got none
           {"op":"subscribe","lat":0,"lon":0,"k":1.5}               | k must be a whole number from 1 to 20, got 1.5
-          {"op":"subscribe","lat":0,"lon":0,"k":1}                 | keywords must be 1 to 5 strings, unless there is all, where or within_m
+          {"op":"subscribe","lat":0,"lon":0,"k":1}                 | keywords must be 1 to 5 strings, unless there is all, where, within_m or area
           {"op":"subscribe","lat":0,"lon":0,"k":1,"keywords":[]}   | keywords must be 1 to 5 strings, got 0
           {"keywords":["a","?"],"op":"subscribe","lat":0,"lon":0}  | keywords[1] must be at least one word, got "?"
           {"op":"unsubscribe","id":"nope"}                         | id "nope" was never issued

@@ -97,6 +97,16 @@ final class BoxTree {
         : Sphere.rank(gap(node, pin, 0), gap(node, pin, 1), gap(node, pin, 2));
   }
 
+  /** Whether a node overlaps a box that is given by its edges, in the same order. */
+  boolean meets(int node, double[] edges) {
+    for (int least = 0; least < EDGES; least += 2) {
+      if (edge(node, least) > edges[least + 1] || edge(node, least + 1) < edges[least]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private double gap(int node, double[] pin, int axis) {
     double below = edge(node, 2 * axis) - pin[axis];
     double above = pin[axis] - edge(node, 2 * axis + 1);

@@ -12,9 +12,13 @@ import org.nearwatch.core.wire.WireReader;
  *
  * <pre>
  *   for each common name, each doc:  code:4
- *   each use of another name, by name and doc:  those two:8  code:4
+ *   each other use, by name and doc:  those two:8  code:4
  *   in the segment's last line:  where they begin  the common names  how many such uses
  * </pre>
+ *
+ * <p>A doc with several codes for a name, as for a list, has {@link AttributeCodes#ANY} where its
+ * one code would be. Among the uses it then has that, and after it all the codes. Releases before
+ * format level 3 read only the first, and gave the last of the codes at most.
  */
 final class CodeColumns {
   static final int ENTRY_BYTES = 12;
@@ -56,22 +60,60 @@ final class CodeColumns {
 
   private @Nullable Sieve sieve(Condition condition, BlockInput in) throws IOException {
     int name = condition.name();
-    if (common.contains(name)) {
-      long column = column(common.indexOf(name));
-      return doc -> condition.admits(in.at(column + (long) Integer.BYTES * doc).readInt());
+    Uses uses = new Uses(condition, in);
+    if (!common.contains(name)) {
+      return uses.isEmpty() ? null : doc -> uses.admit(doc, /* ifNone= */ false);
     }
-    int from = find(in, key(name, 0), 0, entries);
-    int to = find(in, key(name, size), from, entries);
-    if (from == to) {
-      return null;
-    }
-    Interpolation.Keys docs = number -> entry(in, number).readInt();
+    long column = column(common.indexOf(name));
     return doc -> {
-      int at = Interpolation.first(docs, doc, from, to, 0, size);
-      return at < to
-          && entry(in, at).readLong() == key(name, doc)
-          && condition.admits(in.readInt());
+      int code = in.at(column + (long) Integer.BYTES * doc).readInt();
+      return code == AttributeCodes.ANY
+          ? uses.admit(doc, /* ifNone= */ true)
+          : condition.admits(code);
     };
+  }
+
+  /** The uses of a condition's name. They are not looked for until they are needed. */
+  private final class Uses {
+    private final Condition condition;
+    private final BlockInput in;
+    private int from = -1;
+    private int to;
+
+    Uses(Condition condition, BlockInput in) {
+      this.condition = condition;
+      this.in = in;
+    }
+
+    boolean isEmpty() throws IOException {
+      if (from < 0) {
+        int first = find(in, key(condition.name(), 0), 0, entries);
+        to = find(in, key(condition.name(), size), first, entries);
+        from = first;
+      }
+      return from == to;
+    }
+
+    boolean admit(int doc, boolean ifNone) throws IOException {
+      if (isEmpty()) {
+        return ifNone;
+      }
+      int first = Interpolation.first(at -> entry(in, at).readInt(), doc, from, to, 0, size);
+      int count = 0;
+      while (first + count < to && entry(in, first + count).readInt() == doc) {
+        var _ = in.readInt();
+        if (condition.admits(in.readInt()) && (count > 0 || !hasThree(first, doc))) {
+          return true;
+        }
+        count++;
+      }
+      return count == 0 && ifNone;
+    }
+
+    /** Only then are all of a doc's codes there, and the first says nothing. */
+    private boolean hasThree(int first, int doc) throws IOException {
+      return first + 2 < to && entry(in, first + 2).readInt() == doc;
+    }
   }
 
   /** Gives what it has of one doc's attributes. */

@@ -36,17 +36,22 @@ final class ColumnWriter {
     footer.varint(out.length()).varint(common.length);
     int[][] columns = new int[common.length][size];
     Arrays.stream(columns).forEach(column -> Arrays.fill(column, AttributeCodes.ABSENT));
-    LongArrayList rareKeys = new LongArrayList();
-    LongArrayList rareCodes = new LongArrayList();
     for (int use = 0; use < names.size(); use++) {
       int doc = docs.getInt(use);
       int number = Arrays.binarySearch(common, names.getInt(use));
       if (number >= 0) {
         int[] column = columns[number];
         column[doc] = column[doc] == AttributeCodes.ABSENT ? codes.getInt(use) : AttributeCodes.ANY;
-      } else {
-        rareKeys.add(CodeColumns.key(names.getInt(use), doc));
-        rareCodes.add(codes.getInt(use));
+      }
+    }
+    LongArrayList keys = new LongArrayList();
+    LongArrayList listed = new LongArrayList();
+    for (int use = 0; use < names.size(); use++) {
+      int doc = docs.getInt(use);
+      int number = Arrays.binarySearch(common, names.getInt(use));
+      if (number < 0 || columns[number][doc] == AttributeCodes.ANY) {
+        keys.add(CodeColumns.key(names.getInt(use), doc));
+        listed.add(codes.getInt(use));
       }
     }
     for (int number = 0; number < common.length; number++) {
@@ -55,15 +60,21 @@ final class ColumnWriter {
         out.next().i32(code);
       }
     }
-    footer.varint(rareKeys.size());
-    writeRare(rareKeys.toLongArray(), rareCodes.toLongArray(), out);
+    footer.varint(writeUses(keys.toLongArray(), listed.toLongArray(), out));
   }
 
-  private static void writeRare(long[] keys, long[] codes, BlockWriter out) throws IOException {
+  /** Returns how many it wrote. */
+  private static int writeUses(long[] keys, long[] codes, BlockWriter out) throws IOException {
     LongArrays.radixSort(keys, codes);
+    int written = keys.length;
     for (int use = 0; use < keys.length; use++) {
-      boolean clashes = use + 1 < keys.length && keys[use + 1] == keys[use];
-      out.next().i64(keys[use]).i32(clashes ? AttributeCodes.ANY : (int) codes[use]);
+      boolean isFirst = use == 0 || keys[use - 1] != keys[use];
+      if (isFirst && use + 1 < keys.length && keys[use + 1] == keys[use]) {
+        out.next().i64(keys[use]).i32(AttributeCodes.ANY);
+        written++;
+      }
+      out.next().i64(keys[use]).i32((int) codes[use]);
     }
+    return written;
   }
 }

@@ -8,6 +8,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.geo.Bounds;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.AttributeCodes;
 import org.nearwatch.core.record.PostFacts;
@@ -28,6 +29,8 @@ final class NearestSearch {
   /** The effort of looking at a doc and of reading its record. Judging a byte of words is one. */
   private static final int DOC_EFFORT = 32;
 
+  private static final int FILTER_BYTES_AN_EFFORT = 4;
+
   static final int HEAP_RECORD_EFFORT = 128;
   static final int FILE_RECORD_EFFORT = 1024;
 
@@ -39,6 +42,9 @@ final class NearestSearch {
   private final double[] pin = new double[3];
   private final byte[] where;
   private final List<AttributeCodes.Condition> conditions;
+
+  /** The {@link Bounds#extent} of its area. */
+  private final double @Nullable [] extent;
 
   private final SoughtWords words;
   private final NavigableSet<StoredMatch> found = new TreeSet<>();
@@ -61,6 +67,8 @@ final class NearestSearch {
     SubscribeFacts facts = SubscribeFacts.of(subscribe, 0);
     where = facts.where();
     conditions = AttributeCodes.conditions(where);
+    Bounds area = Where.bounds(where);
+    extent = area == null ? null : area.extent();
     reach = Collections.min(List.of(question.reach(), Reach.through(facts.cap())));
     words = new SoughtWords(subscribe, facts);
   }
@@ -111,7 +119,9 @@ final class NearestSearch {
   }
 
   double leastRank(BoxTree boxes, int node) {
-    return boxes.leastRank(node, pin, question.after());
+    return extent == null || boxes.meets(node, extent)
+        ? boxes.leastRank(node, pin, question.after())
+        : Double.NaN;
   }
 
   /** Whether a post of this rank could be among the nearest. Never for NaN. */
@@ -146,7 +156,7 @@ final class NearestSearch {
 
   /** Considers a post that it wants, which it may have judged before. */
   void judge(double rank, long position, boolean isLive, byte[] post, int effort) {
-    effortLeft -= effort;
+    effortLeft -= effort + where.length / FILTER_BYTES_AN_EFFORT;
     if (!matches(post)) {
       return;
     }
