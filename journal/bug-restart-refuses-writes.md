@@ -32,3 +32,19 @@ A valve never opens to less than its trickle, and is given its reserve.
 
 The first two are right, since every further write would make results later. The last is a bug, which `RestartSharesTest.norDoesItIfTheyHaveTokensOfTheirOwn` shows: 232 writes are refused, and none without keys.
 The rule that refuses them is the one that keeps a flood in a restart from delaying another token. It was left as it is.
+
+## 0.6.0: a stall left too much owed
+
+`RollingRestartIT` failed again with a store, by 15 refused lines. Its first half minute, repeated on three cores with a gateway that printed its figures, showed that in one run of three.
+The log had stood still for 2 s, in a cluster 7 s old. Every request that had waited was then excused at once, which raised the debt to 2.2 s. The next had 95 ms of work left, and was refused for that debt, with the nodes 16% busy.
+
+I first suspected the bound of 0.5 s on the lag, and wrote three sweeps of the model round that. None refused anybody: its prices are never forty times too high. Only the real gateway's figures showed the cause.
+
+| A request whose time is up goes if | in the model |
+|---|---|
+| as before, but at any time and not only after a restart | Ten cases of `FairShareTest` fail, with loads that no bill shows 21 to 51 s behind. So `Restarts` cannot go yet, and for five minutes after a restart the limit of 15 s does not hold for such loads |
+| all that waits is under 0.5 s plus half the lag, at any lag | A keyless flood of short posts delays others by 2.1 s, where 0.3 is the limit |
+| all that waits is under the lag, and nothing else | Writers who need 84% of a cold matcher are refused |
+| **as before, or at a lag over 0.5 s if all that waits is under 0.5 s plus half the lag** | Kept. It takes the place of the rule for tokens, and the known bug's case passes. Tokens that need 73% of the cold matcher are still refused, which is the known bug now |
+
+`aFloodDoesNotKeepUpTheLagOfARestart` holds what the rule for tokens was there for.

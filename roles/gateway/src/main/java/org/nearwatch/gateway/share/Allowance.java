@@ -214,20 +214,18 @@ final class Allowance {
   /**
    * Whether a restart keeps callers waiting, and not their own writes. If it were those, holding
    * them would have ended the lag, and what waits would take the nodes longer than it has waited.
+   * What is owed says little of that, since a stall leaves all that went during it owed.
    */
   boolean isRestartToBlame(Submission request, double waitingMillis) {
     double movingMillis = lagMillis - (double) ledger.standstillMillis(reviewedAtMillis);
-    double sureMillis = SURE_SHARE * lagMillis;
-    boolean wouldDelayAnotherToken =
-        !hasOneWriter()
-            && request.account().isToken()
-            && (ledger.debt() + request.restMillis()) * writers.gateways() > sureMillis;
+    boolean isBesideToken = !hasOneWriter() && request.account().isToken();
+    double unowedMillis =
+        isBesideToken ? 0 : FairShare.PATIENCE_MILLIS - ledger.debt() * writers.gateways();
     return isRestarting
         && lagMillis > LONGEST_WAY_MILLIS
-        && !wouldDelayAnotherToken
         && (queueTakes(request.rest().size()) || (isShort() && movingMillis < LONGEST_QUEUE_MILLIS))
-        && (ledger.debt() + waitingMillis) * writers.gateways()
-            <= FairShare.PATIENCE_MILLIS + sureMillis;
+        && waitingMillis * writers.gateways()
+            <= SURE_SHARE * lagMillis + Math.max(LONGEST_WAY_MILLIS, unowedMillis);
   }
 
   /** Whether the feed's queue has room for so many more of this gateway's writes. */

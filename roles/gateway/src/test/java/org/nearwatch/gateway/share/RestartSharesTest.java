@@ -40,16 +40,43 @@ class RestartSharesTest {
 
   /** They need 59% of the cold matcher. */
   @Test
+  void norDoesItIfTheyHaveTokensOfTheirOwn() {
+    assertTokensAreNotRefused(0.1);
+  }
+
+  @Test
   @KnownBug(
       value = "in a restart, a token's writes are refused if they would delay another token's",
       failsWith = "[writes refused]")
-  void norDoesItIfTheyHaveTokensOfTheirOwn() {
+  void norIfThoseNeedThreeQuartersOfIt() {
+    assertTokensAreNotRefused(0.08);
+  }
+
+  private void assertTokensAreNotRefused(double speed) {
     Poster subscribes = modestly(pipeline.subscriber(0.2));
     Poster posts = pipeline.poster(300, 0.05).steadily(50);
 
-    restart(0.1, 100, 4000);
+    restart(speed, 100, 4000);
 
     assertThat(subscribes.refused + posts.refused).as("writes refused").isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {800, 1000, 5000})
+  void aFloodDoesNotKeepUpTheLagOfARestart(int aSecond) {
+    pipeline.uptimeSeconds = 10;
+    Poster other = pipeline.poster(60, 0.015).steadily(20_000);
+    pipeline.poster(900, 1).steadily(aSecond);
+    pipeline.run(10);
+
+    pipeline.wayMillis = 4000;
+    pipeline.run(15);
+    pipeline.wayMillis = 0;
+    pipeline.run(20);
+    other.forget();
+    pipeline.run(30);
+
+    assertThat(other.worstMillis).isLessThan(2000);
   }
 
   private void restart(double speed, int log, int way) {
