@@ -29,3 +29,22 @@ Most were seen on many machines, and all with code that has since changed. None 
 | The checker's "service is uninterrupted" failed, and streams waited long, before the present delivery | That delivery is gone. The recorded runs of the present one did not show it |
 | A log node was behind 34 s after a partition | A race in Ratis's sender was mended later, and it has not been seen since |
 | Both builds failed the gate on a starved host | Which checks failed was not recorded |
+
+## Changes since 0.5.0
+
+A model that had made none of these changes read each again. Runs were on three cores of a shared Xeon, at a load of 20 to 100.
+
+| change | verdict |
+|---|---|
+| A wait for health halved the load every 20 s | Loosened, and taken back. `TwoMachinesReturnIT` passes under its whole load, in 148 s |
+| `HostileLoadIT` waited 3 minutes for an answer, not 20 s | Loosened, and taken back. Its slowest batch took 9.3 s |
+| `RollingRestartIT` and `FloodIT` bore time-outs within 10 s of a stall | Loosened, and taken back: a starting cluster is itself such a stall. `RollingRestartIT` then failed, on a [429 that no stall had excused either](bug-restart-refuses-writes.md#060-a-stall-left-too-much-owed) |
+| `FullMatchersIT` kept out the store | It hid no bug. 156,000 subscriptions fit without one and 82,000 with one, which is just round the test's floor of 80,000. At k = 20, the 13 spares and the stamps are those 530 bytes more. `FullMatchersWithStoreIT` runs the same steps, with the floor scaled by 20 / 33 |
+| `FencesTest` split one request into two, after an `UNKNOWN` | Traced, and no bug. The request went to the dead leader, then by a detour, and 2 ms later directly. The second sending stored one write, and its answer was lost with the detour. The third may then store nothing, and does not judge the fenced write again. The test now also sends both writes together, once the link has settled |
+| `PauseTest` lost two cases | One asserted the fault that is now fixed, and the known bug's case is stricter than it was. The other had the only 428s of a batch and of a subscribe over HTTP, which are back |
+| `WrongClocksTest` expects a refusal where two clocks are wrong | As strict, of a narrower promise. Two slow clocks gave right lifetimes, and now get 503, which [cannot be told](time-by-most-hosts.md) from the case of two fast ones. The manual says so, and a dated post must still leave on time |
+| `TestCluster` stops its clock while the server works, and is a trial | Right. No test there is about the server's speed, and those that need the clock to run on say so. A trial takes undated writes as 0.5.0 did, and `LateWritesTest` and `JoiningIT` hold the other case |
+| `Forks` reads a checkpoint without first looking for it | Right. A missing file gave 0 before too, and any other error still fails |
+
+`BadDiskIT` and `StoredListingsIT` were each split in two, with no case changed. `StoredClusterIT` would gain nothing, since its parts would wait for the same ports.
+`LostDiskIT` and `CrashWithoutStoreIT` are one run each, in which every fault meets what the earlier ones left, so a split would make them easier.

@@ -29,3 +29,7 @@ The product gives up on a write after 4 s, so a stalled disk failed `RollingRest
 | Bear every time-out, unless a property says that the machine is quiet | Tried first. Nothing set the property, so a handover or a gateway's stop that hung would have passed. These tests had found bugs by a single 503 |
 | Bear none | It fails whenever the machine stalls |
 | **Bear a time-out within 10 s of a stall that the test has seen for itself** | Chosen. A stall is 60 ms for 20 ms of work and one sync. The first limit, 300 ms, was too high: on crowded cores at a load of 170, that work took 22 to 73 ms. A machine that never stalls runs the strict test, and one that always does runs the first option |
+
+## Both choices were taken back
+
+They loosened fault tests, which the project does not do. See [the second check](loosened-checks.md#changes-since-050).

@@ -89,6 +89,7 @@ class FencesTest {
     // A request that goes by a detour and then directly says only what its first sending stored.
     assertThat(statuses(under("a", epoch - 1))).containsExactly(FENCED);
     assertThat(statuses(under("a", epoch))).containsExactly(STORED);
+    assertThat(statuses(under("a", epoch - 1), under("a", epoch))).containsExactly(FENCED, STORED);
   }
 
   @Test

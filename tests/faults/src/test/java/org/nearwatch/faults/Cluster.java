@@ -13,12 +13,10 @@ import java.net.http.HttpResponse;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import org.nearwatch.faults.record.ApiJson;
 import org.nearwatch.faults.record.RandomGateways;
@@ -42,12 +40,6 @@ final class Cluster implements AutoCloseable {
   static final String SMALLEST = "--matchers 1 --routers 1 --gateways 1";
 
   static final String NO_STORE = " --stores 0";
-
-  private static final Duration HALF_LIFE_OF_LOAD = Duration.ofSeconds(20);
-  private static final int MOST_HALVINGS = 4;
-
-  /** Makes the {@link Load}, if there is one, so many times lighter. */
-  IntConsumer thinLoad = _ -> {};
 
   final Path dir;
   final List<NodeProcess> nodes = new CopyOnWriteArrayList<>();
@@ -266,35 +258,13 @@ final class Cluster implements AutoCloseable {
 
   /** Fails at once if a node has stopped by itself. */
   JsonNode awaitHealthy() throws Exception {
-    return awaitHealthyAnd(
+    return awaitStatus(
+        "health",
         status -> {
           assertThat(nodes).as("running, with logs in %s", dir).allMatch(NodeProcess::isAlive);
-          return nodes.stream().allMatch(node -> entry(status, node).path("up").asBoolean());
+          return status.path("healthy").asBoolean()
+              && nodes.stream().allMatch(node -> entry(status, node).path("up").asBoolean());
         });
-  }
-
-  /** For a cluster in which other processes have taken the place of some nodes. */
-  void awaitHealthyWithOthers() throws Exception {
-    var _ = awaitHealthyAnd(_ -> true);
-  }
-
-  /**
-   * Health is owed only while the machine keeps up, so the load shrinks as the wait goes on. It
-   * never stops, and is whole again afterwards. The simulation demands health under its full load.
-   */
-  private JsonNode awaitHealthyAnd(Predicate<JsonNode> condition) throws Exception {
-    long began = System.nanoTime();
-    try {
-      return awaitStatus(
-          "health",
-          status -> {
-            long halvings = (System.nanoTime() - began) / HALF_LIFE_OF_LOAD.toNanos();
-            thinLoad.accept(1 << Math.min(halvings, MOST_HALVINGS));
-            return condition.test(status) && status.path("healthy").asBoolean();
-          });
-    } finally {
-      thinLoad.accept(1);
-    }
   }
 
   void drain(NodeProcess node) throws Exception {

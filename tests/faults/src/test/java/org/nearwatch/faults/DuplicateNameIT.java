@@ -47,7 +47,7 @@ class DuplicateNameIT {
       old.resume();
       await("the old matcher to stop", () -> !old.isAlive());
       assertThat(old.log).content().contains("is taken by a node that is running at " + ELSEWHERE);
-      cluster.awaitHealthyWithOthers();
+      cluster.awaitStatus("health", status -> status.path("healthy").asBoolean());
       load.awaitService();
       load.assertPromisesKept();
       assertThat(successor.isAlive()).isTrue();

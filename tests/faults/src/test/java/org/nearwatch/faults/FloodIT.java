@@ -42,12 +42,11 @@ class FloodIT {
       try (var load = new Load(cluster)) {
         load.awaitService();
         cluster.awaitHealthy();
-        try (var writes = new StallWitness(dir, load.history.failedWrites);
-            var reads = new StallWitness(dir, load.history.failedReads)) {
-          floodBeside(load, flooder);
-          writes.assertNoCallFailed();
-          reads.assertNoCallFailed();
-        }
+        load.history.failedWrites.clear();
+        load.history.failedReads.clear();
+        floodBeside(load, flooder);
+        assertThat(load.history.failedWrites).isEmpty();
+        assertThat(load.history.failedReads).isEmpty();
         cluster.awaitNode(
             cluster.withRole("gateway").getFirst(),
             "to have held the flood up",

@@ -14,6 +14,8 @@ import org.nearwatch.faults.record.ApiJson;
 
 /** Real heaps of 256 MiB are filled as far as the gateways allow. */
 class FullMatchersIT {
+  static final int LEAST_WITHOUT_SPARES = 80_000;
+
   private static final int BATCH = 2000;
 
   /** A batch that is sent again may have been stored in part. */
@@ -24,10 +26,13 @@ class FullMatchersIT {
   @Test
   void fullMatchersRefuseSubscribesSurviveALossAndARestartAndTakeMoreOnceThereIsRoom()
       throws Exception {
-    try (var cluster =
-        Cluster.start("full", "--matchers 3 --routers 1 --gateways 2" + Cluster.NO_STORE)) {
+    fillLoseAndEmpty("full", Cluster.NO_STORE, LEAST_WITHOUT_SPARES);
+  }
+
+  void fillLoseAndEmpty(String name, String options, int least) throws Exception {
+    try (var cluster = Cluster.start(name, "--matchers 3 --routers 1 --gateways 2" + options)) {
       await("a refusal for room", () -> offerMore(cluster).contains("heaps are full"));
-      assertThat(ids).hasSizeGreaterThan(80_000);
+      assertThat(ids).hasSizeGreaterThan(least);
       assertThat(batch(cluster, subscribes(0)))
           .allMatch(line -> line.path("duplicate").asBoolean());
       cluster.insist("POST", "/v1/posts", "{\"lat\": 1, \"lon\": 1, \"text\": \"w0\"}");

@@ -69,8 +69,6 @@ class HostileLoadIT {
     try (var started =
         new Cluster(Programs.freshFolder("hostile"), Cluster.PORT, LAYOUT, 128, null)) {
       cluster = started;
-      // A batch that is given up and sent again costs all its work once more.
-      cluster.gateways.setPatience(Programs.PATIENCE);
       Future<?> reader = threads.submit(this::followChanges);
       var shapes = new Shapes(SEED);
       for (int round = 0; round < ROUNDS; round++) {

@@ -37,7 +37,6 @@ final class Load implements AutoCloseable {
     recorder = new Recorder(gateways, SEED);
     history = recorder.history();
     changesProgress = recorder.followChanges(PARTS, 0);
-    cluster.thinLoad = recorder::thin;
     recorder.start(postsPerSecond, surge);
   }
 

@@ -38,7 +38,7 @@ class MovedLogIT {
       Process moved = command.redirectOutput(cluster.dir.resolve("moved.log").toFile()).start();
       try {
         cluster.awaitNode(old, "to move", node -> node.path("address").asText().equals(ELSEWHERE));
-        cluster.awaitHealthyWithOthers();
+        cluster.awaitStatus("health", status -> status.path("healthy").asBoolean());
         for (String name : List.of("log-1", "log-2")) {
           cluster.insist("POST", "/v1/nodes/" + name + "/drain", "");
         }
@@ -48,7 +48,7 @@ class MovedLogIT {
         cluster.awaitDown(other);
         load.awaitService();
         other.start();
-        cluster.awaitHealthyWithOthers();
+        cluster.awaitStatus("health", status -> status.path("healthy").asBoolean());
         load.assertPromisesKept();
       } finally {
         moved.destroyForcibly().onExit().join();

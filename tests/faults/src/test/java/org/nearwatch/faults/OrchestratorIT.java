@@ -55,7 +55,7 @@ class OrchestratorIT {
         }
         replace(leader);
         load.awaitService();
-        cluster.awaitHealthyWithOthers();
+        cluster.awaitStatus("health", status -> status.path("healthy").asBoolean());
         load.assertPromisesKept();
       }
     }

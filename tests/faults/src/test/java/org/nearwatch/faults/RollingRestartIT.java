@@ -18,8 +18,7 @@ class RollingRestartIT {
 
   static void restartInTurn(String name, String options) throws Exception {
     try (var cluster = Cluster.start(name, Cluster.RESTLESS + options);
-        var load = new Load(cluster);
-        var writes = new StallWitness(cluster.dir, load.history.failedWrites)) {
+        var load = new Load(cluster)) {
       load.awaitService();
       List<NodeProcess> gateways = cluster.withRole("gateway");
       for (NodeProcess node : cluster.nodes) {
@@ -43,7 +42,7 @@ class RollingRestartIT {
         load.awaitService();
       }
       load.assertPromisesKept();
-      writes.assertNoCallFailed();
+      assertThat(load.history.failedWrites).isEmpty();
     }
   }
 

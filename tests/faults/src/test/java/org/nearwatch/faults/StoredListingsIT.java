@@ -1,17 +1,15 @@
 package org.nearwatch.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.nearwatch.faults.Programs.nearwatch;
 import static org.nearwatch.faults.Programs.run;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Each release's cluster with a store, and its backup, made by {@link StoreListings}. */
+/** Each release's cluster with a store, made by {@link StoreListings}. */
 class StoredListingsIT {
   @ParameterizedTest
   @ValueSource(strings = {"0.4.0", "0.5.0"})
@@ -28,31 +26,7 @@ class StoredListingsIT {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"0.4.0", "0.5.0"})
-  void itsBackupIsRestoredWholeAndGoesOn(String release) throws Exception {
-    Path stored = unpack("backed-up-listings-", release);
-    Path backup = stored.resolve(StoredClusterIT.BACKUP);
-    Ledger ledger =
-        Ledger.read(stored.resolve(StoredClusterIT.LEDGER)).through(BackupIT.end(backup));
-    Path dir = Programs.freshFolder("restored-listings-" + release);
-    Path file =
-        Files.writeString(
-            dir.resolve("file.json"), Cluster.withStores(Cluster.description(Cluster.PORT, "")));
-    run(
-        nearwatch(
-            List.of(
-                "restore",
-                backup.toString(),
-                "--dir=" + dir,
-                "--cluster=" + file,
-                "--host=127.0.0.1")));
-    try (var cluster = Cluster.described(dir, file, Cluster.PORT)) {
-      assertWholeAndGoOn(cluster, ledger, new Phrases("new"));
-    }
-  }
-
-  private static Path unpack(String folder, String release) throws Exception {
+  static Path unpack(String folder, String release) throws Exception {
     Path dir = Programs.freshFolder(folder + release);
     run("tar", "-xzf", "src/test/fixtures/listings-" + release + ".tar.gz", "-C", dir);
     return dir;
@@ -62,8 +36,7 @@ class StoredListingsIT {
    * Each store node must have read its own disk, since a repair would hide a file that it could
    * not.
    */
-  private static void assertWholeAndGoOn(Cluster cluster, Ledger ledger, Phrases phrases)
-      throws Exception {
+  static void assertWholeAndGoOn(Cluster cluster, Ledger ledger, Phrases phrases) throws Exception {
     cluster.awaitHealthy();
     ledger.assertStore(cluster);
     ledger.assertRetries(cluster);

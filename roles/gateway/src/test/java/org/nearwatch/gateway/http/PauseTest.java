@@ -96,6 +96,9 @@ class PauseTest {
       client.post("/v1/batch", post.repeat(700)).expect(200);
 
       assertThat(client.post("/v1/posts", held).expect(428).body()).contains(SEEN);
+      client.post("/v1/batch", held.replace("{", "{\"op\":\"post\",")).expect(428);
+      String subscribe = "{\"key\":\"held\",\"lat\":0,\"lon\":0,\"keywords\":[\"a\"],\"k\":1}";
+      client.post("/v1/subscriptions", subscribe).expect(428);
       long end =
           client.call("DELETE", "/v1/subscriptions/" + id, "").json().get("position").asLong();
       assertThat(client.postAt(0, "car", SEEN, Long.toString(end))).isEqualTo(end + 1);

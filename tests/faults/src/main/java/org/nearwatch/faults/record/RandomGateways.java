@@ -34,7 +34,6 @@ public final class RandomGateways implements AutoCloseable {
   private final List<URI> urls;
   private final @Nullable String token;
   private final HttpClient http;
-  private volatile Duration callPatience = PATIENCE;
   private final Map<URI, Long> failedAtNanos = new ConcurrentHashMap<>();
 
   public RandomGateways(List<URI> urls, @Nullable String token, @Nullable Path authority)
@@ -67,11 +66,6 @@ public final class RandomGateways implements AutoCloseable {
   /** Sends a gateway no new request, as a load balancer does with one that is not ready. */
   public void leaveOut(URI url) {
     urls.remove(url);
-  }
-
-  /** For calls that are heavy enough to need longer than a client usually waits. */
-  public void setPatience(Duration patience) {
-    callPatience = patience;
   }
 
   public void takeBack(URI url) {
@@ -116,7 +110,7 @@ public final class RandomGateways implements AutoCloseable {
       HttpResponse.BodyHandler<T> handler)
       throws IOException, InterruptedException {
     try {
-      return exchange(gateway, method, path, body, headers, handler, callPatience);
+      return exchange(gateway, method, path, body, headers, handler, PATIENCE);
     } catch (IOException e) {
       avoid(gateway);
       throw e;

@@ -75,8 +75,6 @@ public final class Recorder implements AutoCloseable {
   private final ScheduledExecutorService pace = Executors.newSingleThreadScheduledExecutor();
   private final ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor();
 
-  private volatile int turnsPerCall = 1;
-
   /** The seed shapes the writes. The words are new in each run all the same. */
   public Recorder(RandomGateways gateways, long seed) {
     ApiJson json = new ApiJson();
@@ -127,11 +125,6 @@ public final class Recorder implements AutoCloseable {
     every(0.2, 2, () -> watchAndResume(Kind.LASTING, recent(WATCHED_TOGETHER)));
     every(0.05, 2, () -> surge(surge));
     every(1, 2, this::noteRebuilds);
-  }
-
-  /** From now on each kind of client takes only one turn in so many. */
-  public void thin(int turns) {
-    turnsPerCall = turns;
   }
 
   private void noteRebuilds() throws IOException, InterruptedException {
@@ -264,7 +257,7 @@ public final class Recorder implements AutoCloseable {
     Future<?> calls =
         pace.scheduleAtFixedRate(
             () -> {
-              if (oneIn(turnsPerCall) && room.tryAcquire()) {
+              if (room.tryAcquire()) {
                 clients.execute(
                     () -> {
                       run(client);
