@@ -1088,7 +1088,7 @@ components:
         - type: object
           properties:
             lifetime_expires_at: { $ref: "#/components/schemas/LifeEnd" }
-            renewed_position: { type: integer, format: int64, description: "Where an equal `PUT` last renewed the post, if any has." }
+            renewed_position: { type: integer, format: int64, description: "Where an equal `PUT` last renewed the post, if any has. Of a post that an upgrade has reworded, where it was last put." }
     Match:
       unevaluatedProperties: false
       allOf:

@@ -587,6 +587,7 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-spellings-cut](bug-spellings-cut.md): Posts full of hyphens lost spellings, or were refused.
 - [bug-word-history](bug-word-history.md): One text changed how later Japanese was split.
 - [bug-old-spellings](bug-old-spellings.md): Old subscriptions and posts kept their release's spellings.
+- [rewording-posts](rewording-posts.md): A running store replaces old posts by versions with today's words, which count from the old position.
 - [bug-one-double-two-numbers](bug-one-double-two-numbers.md): Two spellings of one double were unequal.
 - [bug-signs-after-a-hyphen](bug-signs-after-a-hyphen.md): `visualc++` missed "Visual-C++".
 - [bug-upgrade-changes-long-numbers](bug-upgrade-changes-long-numbers.md): During an upgrade, two copies gave different results for a filter on a long number.

@@ -132,6 +132,4 @@ Some merely have their release's words, as an old "Levi's" that `levis` does not
 | Searches get the spellings of old posts too | `levis` would need each place where an apostrophe might have stood, and a bar would still hide the post |
 | A record that rewords one post, and keeps its position | No obstacle of principle was found. It is routed as a remove with the old words and as a post with the new, and is offered as a fill's posts are. But the store's index and its recent past need both versions, and the log must refuse the edits, sweeps and fills that were looked up before it |
 
-So it is **not** shown that nothing can mend old posts in a running cluster. The last option could, at the price of a second new record in every role. For now a post keeps the words of its release until it is edited or restored.
-
-The warning in `status` stays as it is, since old subscriptions do miss new posts. Once they are respelled it should end, unless a shard still has a live post with a bar.
+What was built in the end is a mend of the first option: see [rewording-posts](rewording-posts.md). That closed the bug, and the restore no longer respells.

@@ -52,9 +52,6 @@ final class BackupRun {
   private final Set<Integer> triedThisRound = new HashSet<>();
   private long leastEnd = FeedWriter.NO_ANSWER;
 
-  /** A restore respells shards and not the feed, so they must hold the writes through here. */
-  private long oldSpellingsThrough;
-
   BackupRun(Env env, ClusterSpec cluster, long patienceMillis, CompletableFuture<Result> result) {
     this.env = env;
     List<Address> logs = cluster.logAddresses();
@@ -90,9 +87,6 @@ final class BackupRun {
     if (plan.lanes().isEmpty()) {
       goOn("the cluster has yet to start; see `nearwatch status`");
       return;
-    }
-    if (oldSpellingsThrough == 0 && plan.hasStore() && plan.oldSpellings()) {
-      oldSpellingsThrough = extent.end();
     }
     BackupParts parts = partsOf(plan);
     Set<Integer> all = parts.holders(plan).keySet();
@@ -140,7 +134,7 @@ final class BackupRun {
   }
 
   private long leastPosition(Plan plan, int id) {
-    return Math.max(oldSpellingsThrough, partsOf(plan).leastPosition(plan, id));
+    return partsOf(plan).leastPosition(plan, id);
   }
 
   private boolean isOutdated(int id, long position, FeedBackup.Extent extent) {

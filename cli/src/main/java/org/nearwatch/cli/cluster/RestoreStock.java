@@ -14,10 +14,7 @@ import org.nearwatch.store.ShardSalvage;
 
 /** The files that a restore copies: where each is, and their checksums. */
 record RestoreStock(Function<String, Path> paths, SortedMap<String, Long> checksums) {
-  /**
-   * The shards of a backup. Those that lack records or spellings are made anew in the workshop's
-   * folder.
-   */
+  /** The shards of a backup. Those that lack records are made anew in the workshop's folder. */
   static RestoreStock ofShards(
       Path backup, BackupManifest manifest, Plan old, long wallMillis, Path workshop)
       throws IOException {
@@ -34,8 +31,7 @@ record RestoreStock(Function<String, Path> paths, SortedMap<String, Long> checks
             checksums.keySet().stream().filter(file -> ShardDraft.owns(shard, file)).toList();
         // What has gone bad since the backup was taken must not pass for what it always lacked.
         manifest.verify(files, own);
-        ShardSalvage salvage =
-            new ShardSalvage(FolderDisk.reading(backup), shard, TodaysWords.of(old));
+        ShardSalvage salvage = new ShardSalvage(FolderDisk.reading(backup), shard);
         if (salvage.isNeeded()) {
           ShardSalvage.Result result = salvage.write(disk, wallMillis);
           own.stream().filter(file -> !result.files().contains(file)).forEach(checksums::remove);

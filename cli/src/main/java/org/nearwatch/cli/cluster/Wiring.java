@@ -164,7 +164,7 @@ record Wiring(
               HeapShares.of(Runtime.getRuntime().maxMemory()),
               new Resplitter());
       case PLANNER -> new PlannerNode(env, cluster, self);
-      case STORE -> new StoreNode(env, cluster, self);
+      case STORE -> new StoreNode(env, cluster, self, new TodaysWords());
     };
   }
 

@@ -3,6 +3,7 @@ package org.nearwatch.engine;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.Fill;
+import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.RecordBatch;
 
 /** The exact test, and the only way into a result. It also counts the work. */
@@ -64,12 +65,17 @@ final class Judge {
     return passes ? TAKEN : UNFIT;
   }
 
-  /** Inserts a match that lies within the reach, unless the list has it. */
+  /**
+   * Inserts a match that lies within the reach, unless the list has it, or it is an older post that
+   * was reworded.
+   */
   private int take(byte[] page, int at, RecordBatch batch, int post, long key) {
     long position = batch.position(post);
     boolean isNew =
         Subscriptions.has(page, at, Subscriptions.SPARED)
-            ? reaches.insert(page, at, key, position, batch.shard(post), position)
+            ? PostFacts.since(batch.array(post), batch.offset(post), position)
+                    > Subscriptions.after(page, at)
+                && reaches.insert(page, at, key, position, batch.shard(post), position)
             : insert(page, at, key, position);
     if (!isNew) {
       return UNFIT;

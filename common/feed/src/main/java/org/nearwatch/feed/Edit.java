@@ -2,6 +2,7 @@ package org.nearwatch.feed;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.Renewal;
@@ -98,6 +99,17 @@ public record Edit(
   /** Removes posts that have expired, or whose id has a newer one. */
   public static Edit sweep(long readAt, List<byte[]> removes) {
     return new Edit(readAt, null, false, 0, removes, null);
+  }
+
+  /** Puts a {@link PostFacts.Reworded} post in the place of the one that it was made from. */
+  public static Edit rewording(long readAt, long position, byte[] old, byte[] post) {
+    Name id = Write.nameOf(Records.POST, Records.id(old, 0, old.length));
+    return new Edit(readAt, id, false, 0, List.of(Removal.replaced(position, old)), post);
+  }
+
+  /** Whether it is a {@link #rewording}, which is no sender's write. */
+  public boolean rewords() {
+    return post != null && PostFacts.reworded(post) != null;
   }
 
   /** The position of the newest post that it names, or 0. */

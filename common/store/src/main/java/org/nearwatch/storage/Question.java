@@ -11,7 +11,7 @@ import org.nearwatch.core.wire.WireWriter;
  *
  * @param subscribe a subscribe's record, of which the pin, the words and the filters count, its cap
  *     among them. Its k, its {@code existing} and its body do not
- * @param after only posts at later positions count
+ * @param after only later posts count, by {@code PostFacts.since}
  * @param reach only posts within it count
  * @param count how many are wanted at most, from 1 to {@link #MAX_COUNT}
  * @param withAttributes whether the matches should have theirs, for an asker who filters them

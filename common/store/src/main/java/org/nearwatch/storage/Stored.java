@@ -8,7 +8,8 @@ import org.nearwatch.core.wire.WireWriter;
 /**
  * A record and its position. Unless it was asked for as a body, it has all its words.
  *
- * @param renewedAt of a post that was looked up, the position of its last renewal; otherwise 0
+ * @param renewedAt of a post that was looked up, the position of its last renewal, or failing that,
+ *     if it is reworded, of its last put; otherwise 0
  */
 public record Stored(long position, byte[] record, long renewedAt) {
   /**
@@ -18,6 +19,11 @@ public record Stored(long position, byte[] record, long renewedAt) {
 
   public Stored(long position, byte[] record) {
     this(position, record, 0);
+  }
+
+  /** Of a post that was looked up: where a sender last put or renewed it. */
+  public long putAt() {
+    return renewedAt > 0 ? renewedAt : position;
   }
 
   /** Of their records. */

@@ -13,16 +13,28 @@ import org.nearwatch.core.wire.WireWriter;
  * A live post that answers a {@link Question}. Matches are ordered by rank, and then by position.
  *
  * @param rank by {@code Sphere.rank}, from the question's pin
+ * @param since see {@link PostFacts#since}
  * @param attributes a whole array; null if they were not asked for, or are long
  */
 public record StoredMatch(
-    double rank, long position, int latE7, int lonE7, int shard, @Nullable ByteBuffer attributes)
+    double rank,
+    long position,
+    long since,
+    int latE7,
+    int lonE7,
+    int shard,
+    @Nullable ByteBuffer attributes)
     implements Comparable<StoredMatch> {
   /** So that the longest answer fits in a message. */
   private static final int MOST_ATTRIBUTE_BYTES = 400;
 
+  private static final int HAS_ATTRIBUTES = 1;
+
+  /** Only a reworded post has it, so no format level without those does. */
+  private static final int HAS_SINCE = 2;
+
   public StoredMatch(double rank, long position, int latE7, int lonE7, int shard) {
-    this(rank, position, latE7, lonE7, shard, null);
+    this(rank, position, position, latE7, lonE7, shard, null);
   }
 
   public static @Nullable ByteBuffer attributesOf(byte[] post) {
@@ -57,19 +69,27 @@ public record StoredMatch(
   }
 
   public void write(WireWriter out) {
-    out.f64(rank).varint(position).i32(latE7).i32(lonE7).bool(attributes != null);
+    out.f64(rank)
+        .varint(position)
+        .i32(latE7)
+        .i32(lonE7)
+        .u8((attributes == null ? 0 : HAS_ATTRIBUTES) | (since == position ? 0 : HAS_SINCE));
+    if (since != position) {
+      out.varint(since);
+    }
     if (attributes != null) {
       out.bytes(attributes.array(), attributes.arrayOffset(), attributes.capacity());
     }
   }
 
   static StoredMatch read(int shard, WireReader in) {
-    return new StoredMatch(
-        in.f64(),
-        in.varlong(),
-        in.i32(),
-        in.i32(),
-        shard,
-        in.bool() ? ByteBuffer.wrap(in.bytes()) : null);
+    double rank = in.f64();
+    long position = in.varlong();
+    int latE7 = in.i32();
+    int lonE7 = in.i32();
+    int flags = in.u8();
+    long since = (flags & HAS_SINCE) == 0 ? position : in.varlong();
+    ByteBuffer attributes = (flags & HAS_ATTRIBUTES) == 0 ? null : ByteBuffer.wrap(in.bytes());
+    return new StoredMatch(rank, position, since, latE7, lonE7, shard, attributes);
   }
 }

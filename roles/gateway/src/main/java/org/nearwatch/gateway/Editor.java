@@ -181,7 +181,7 @@ final class Editor {
   private boolean renews(Stored kept, long expiry) {
     return plan.get().level() >= Edit.LEVEL
         && (expiry != PostFacts.expiresAtMillis(kept.record(), 0)
-            || Math.max(kept.position(), kept.renewedAt()) < plan.get().losses().leaptTo());
+            || kept.putAt() < plan.get().losses().leaptTo());
   }
 
   /** Ends the live posts, even an equal one. */

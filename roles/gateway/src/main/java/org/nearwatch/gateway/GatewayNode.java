@@ -3,6 +3,7 @@ package org.nearwatch.gateway;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -30,6 +31,7 @@ import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Step;
+import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
@@ -202,7 +204,13 @@ public final class GatewayNode implements Node {
     this.<List<Stored>>askStore(
         minPosition,
         (position, reply) -> store.lookUp(id, position, reply),
-        live -> done.accept(live.isEmpty() ? null : live.getLast()),
+        live ->
+            done.accept(
+                live.stream()
+                    .max(
+                        Comparator.comparingLong(
+                            post -> PostFacts.since(post.record(), 0, post.position())))
+                    .orElse(null)),
         failed);
   }
 

@@ -50,7 +50,7 @@ final class KeylessEdits {
    */
   List<Trace> tracesOf(Edit edit, boolean withheld) {
     Edit.Name id = edit.id();
-    if (id == null) {
+    if (id == null || edit.rewords()) {
       return List.of();
     } else if (edit.content() == 0) {
       long turn = keys.find(keyOfTurn(id), id.check());

@@ -9,15 +9,14 @@ import org.nearwatch.core.record.Terms;
 import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.store.index.Image;
 import org.nearwatch.store.index.Patch;
-import org.nearwatch.store.index.Rewording;
 import org.nearwatch.store.index.SegmentFile;
 import org.nearwatch.store.index.Stretches;
 import org.nearwatch.store.index.Wreck;
 
 /**
  * Makes a backup's shard sound, without the records that it lacks. A restored cluster is another
- * one, so no old folder could ever bring those back. Its docs may also get other words. The same
- * backup gives the same bytes. All methods block.
+ * one, so no old folder could ever bring those back. The same backup gives the same bytes. All
+ * methods block.
  */
 public final class ShardSalvage {
   private static final long SEGMENT_HEAP_BYTES = 16 << 20;
@@ -27,23 +26,16 @@ public final class ShardSalvage {
 
   private final ShardCheckpoint checkpoint;
   private final Wreck wreck;
-  private final Rewording rewording;
 
-  /** The segments that have a bad block, or a doc that gets other words. */
+  /** The segments that have a bad block. */
   private final BitSet remade = new BitSet();
 
   public ShardSalvage(Disk backup, int shard) throws IOException {
-    this(backup, shard, Rewording.NONE);
-  }
-
-  public ShardSalvage(Disk backup, int shard, Rewording rewording) throws IOException {
-    this.rewording = rewording;
     checkpoint = ShardCheckpoint.load(shard, backup, Shelf.checkpointName(shard));
     wreck = checkpoint.wreck(backup);
     List<Image.Part> parts = checkpoint.image().parts();
     for (int part = 0; part < parts.size(); part++) {
-      remade.set(
-          part, wreck.endIfSound(part, 0).isEmpty() || rewording.changes(backup, parts.get(part)));
+      remade.set(part, wreck.endIfSound(part, 0).isEmpty());
     }
   }
 
@@ -71,7 +63,6 @@ public final class ShardSalvage {
         throw new IOException("cannot read " + old.file().name() + " in the backup");
       }
       leftOut.add(patch.lacking());
-      patch.reword(rewording);
       for (long salt = old.file().salt(); patch.hasMore(); ) {
         salt = Terms.mix(salt + 1);
         String name = Shelf.segmentName(checkpoint.shard(), salt);

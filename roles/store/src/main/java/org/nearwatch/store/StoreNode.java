@@ -14,6 +14,7 @@ import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.RosterClient;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.record.PostSpeller;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.feed.ClusterKey;
 import org.nearwatch.feed.FeedReader;
@@ -42,6 +43,7 @@ public final class StoreNode implements Node {
   private final ClusterSpec cluster;
   private final NodeSpec self;
   private final IntFunction<StoreSizes> sizes;
+  private final Reworder reworder;
   private final SortedMap<Integer, ShardCopy> copies = new TreeMap<>();
   private final StoreServer server;
   private final AlertKeeper alerts;
@@ -53,12 +55,22 @@ public final class StoreNode implements Node {
   private @Nullable PlanFollower plans;
 
   /** Starts on the loop, with all of this process's heap. */
-  public StoreNode(Env env, ClusterSpec cluster, NodeSpec self) {
-    this(env, cluster, self, shards -> StoreSizes.of(Runtime.getRuntime().maxMemory(), shards));
+  public StoreNode(Env env, ClusterSpec cluster, NodeSpec self, PostSpeller speller) {
+    this(
+        env,
+        cluster,
+        self,
+        speller,
+        shards -> StoreSizes.of(Runtime.getRuntime().maxMemory(), shards));
   }
 
   /** {@code sizes} is given the number of shards. */
-  public StoreNode(Env env, ClusterSpec cluster, NodeSpec self, IntFunction<StoreSizes> sizes) {
+  public StoreNode(
+      Env env,
+      ClusterSpec cluster,
+      NodeSpec self,
+      PostSpeller speller,
+      IntFunction<StoreSizes> sizes) {
     this.env = env;
     this.cluster = cluster;
     this.self = self;
@@ -68,6 +80,7 @@ public final class StoreNode implements Node {
             env, copies, () -> parts == null ? Long.MIN_VALUE : parts.sweeper.overdueMillis());
     alerts = new AlertKeeper(env, cluster, copies, Runtime.getRuntime().maxMemory());
     rosters = new RosterClient(env, cluster);
+    reworder = new Reworder(env, cluster.logAddresses(), rosters, copies, speller);
     env.network().serve(Testimony.SERVICE, _ -> new Witness(env, copies));
     KeptFolders.open(env, cluster.logAddresses(), Shelf::isState, this::readDisk);
   }
@@ -106,6 +119,7 @@ public final class StoreNode implements Node {
     if (plan.hasStore()) {
       parts = parts == null ? new Parts(follower, found) : parts;
       parts.shards.onPlan(plan, key);
+      reworder.follow(plan);
     }
   }
 
@@ -116,6 +130,7 @@ public final class StoreNode implements Node {
       parts.shop.report(status);
       parts.shards.report(status);
       parts.sweeper.report(status);
+      reworder.report(status);
       alerts.report(status);
       parts.erasure.report(status, copies.values());
     }

@@ -39,6 +39,7 @@ import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.plan.Shard;
 import org.nearwatch.core.plan.ShardCopies;
 import org.nearwatch.core.plan.Step;
+import org.nearwatch.core.record.PostSpeller;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.SubscriptionKey;
@@ -333,7 +334,7 @@ final class Rig {
 
   void start(String store) {
     Env env = storesCanWrite ? machine(store).boot() : muted(machine(store).boot());
-    nodes.put(store, new StoreNode(env, spec, stores.get(store), _ -> SMALL));
+    nodes.put(store, new StoreNode(env, spec, stores.get(store), PostSpeller.NONE, _ -> SMALL));
     PresenceReporter.start(env, spec, stores.get(store), nodes.get(store));
   }
 

@@ -1,36 +1,47 @@
 package org.nearwatch.faults;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.nearwatch.faults.Programs.nearwatch;
 import static org.nearwatch.faults.Programs.run;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.nearwatch.testkit.KnownBug;
+import org.nearwatch.faults.record.ApiJson;
 
 /**
- * The fixture is what release 0.4.0 backed up after it had given a store to the backup on words of
- * {@link StoreFoundingIT}.
+ * One fixture is that of {@link StoredFeaturesIT}. The other is what release 0.4.0 backed up after
+ * it had given a store to the backup on words of {@link StoreFoundingIT}.
  */
 class RespelledStoreIT {
+  private static final String SUBSCRIPTIONS = "/v1/subscriptions";
+
   @Test
-  void aRestoreAfterTheFinalizeGivesItsSearchesAndPostsTodaysWords() throws Exception {
+  void theFinalizeGivesItsSearchesAndPostsTodaysWords() throws Exception {
     Path dir = StoreFoundingIT.unpack("backup-words-0.4.0");
     run(nearwatch(StoreFoundingIT.restore(dir)));
-    Path next = finalizedAndRestored(dir);
+    try (var cluster = StoreFoundingIT.start(dir)) {
+      cluster.awaitHealthy();
+      cluster.insist("POST", "/v1/cluster/finalize", "");
+      StoreFoundingIT.awaitRespelled(cluster);
 
-    try (var cluster = StoreFoundingIT.start(next)) {
-      StoreFoundingIT.assertNewSearchesFindOldPosts(cluster, Map.of("50m2", "Angebot: 50 m²"));
       StoreFoundingIT.assertOldSearchesFindWhatNewOnesDo(cluster, dir);
+      StoreFoundingIT.assertNewSearchesFindOldPosts(cluster, Map.of("50m2", "Angebot: 50 m²"));
     }
   }
 
   @Test
-  void itAlsoRespellsFiltersAndLaterPostsAndEndsTheWarning() throws Exception {
+  void aRestoreOfABackupFromRightAfterTheFinalizeCompletesThat() throws Exception {
     Path dir = StoredFeaturesIT.unpack("store-0.5.0");
-
     try (var cluster = StoreFoundingIT.start(finalizedAndRestored(restored(dir)))) {
       StoreFoundingIT.awaitRespelled(cluster);
       StoreFoundingIT.assertNewSearchesFindOldPosts(cluster, Map.of("mens jeans", "men's jeans"));
@@ -38,22 +49,62 @@ class RespelledStoreIT {
     }
   }
 
-  /** A restore respells only the shards, and replays the backup's feed as it is. */
   @Test
-  void theBackupForThatLeavesNoEarlierWriteToItsFeed() throws Exception {
-    Path dir = restored(StoredFeaturesIT.unpack("store-0.5.0"));
-    try (var cluster = StoreFoundingIT.start(dir)) {
+  void oldPostsGetTodaysWordsAndAreNoNews() throws Exception {
+    try (var cluster = StoreFoundingIT.start(restored(StoredFeaturesIT.unpack("store-0.5.0")));
+        var client = HttpClient.newHttpClient()) {
       cluster.awaitHealthy();
-      cluster.insist("POST", "/v1/cluster/finalize", "");
-      // The second comes after the checkpoints that a finalize sets off.
-      for (String text : List.of("firstwrite", "secondwrite")) {
-        cluster.insist("POST", "/v1/posts", "{\"lat\":0,\"lon\":0,\"text\":\"" + text + "\"}");
-        Path backup = dir.resolve(text);
-        Path file = dir.resolve(StoredClusterIT.DESCRIPTION);
-        run(nearwatch(List.of("backup", backup.toString(), "--cluster=" + file)));
+      String search = "{\"lat\":52,\"lon\":12,\"k\":20,\"keywords\":[\"levis\"],\"existing\":%s}";
+      String ofAll =
+          cluster.insist("POST", SUBSCRIPTIONS, search.formatted(true)).path("id").asText();
+      JsonNode young = cluster.insist("POST", SUBSCRIPTIONS, search.formatted(false));
+      JsonNode renewed = cluster.insist("GET", "/v1/posts/late-4", "");
+      JsonNode plain = cluster.insist("GET", "/v1/posts/late-13", "");
+      assertThat(matchIds(cluster, ofAll)).doesNotContain("late-4", "late-13");
 
-        run("grep", "-rq", "--include=shard-*", text, backup);
-      }
+      cluster.insist("POST", "/v1/cluster/finalize", "");
+      StoreFoundingIT.awaitRespelled(cluster);
+
+      assertThat(matchIds(cluster, ofAll)).contains("early-4", "late-4", "late-13");
+      assertThat(matchIds(cluster, young.path("id").asText())).isEmpty();
+      assertThat(
+              cluster
+                  .insist("GET", "/v1/posts/late-4", "")
+                  .<ObjectNode>deepCopy()
+                  .<JsonNode>without("position"))
+          .isEqualTo(renewed.<ObjectNode>deepCopy().without("position"));
+      assertThat(cluster.insist("GET", "/v1/posts/late-13", "").path("renewed_position"))
+          .isEqualTo(plain.path("position"));
+
+      String news = "{\"id\":\"news\",\"lat\":52,\"lon\":12,\"text\":\"Levi's\"}";
+      long end = cluster.insist("POST", "/v1/posts", news).path("position").asLong();
+      assertThat(
+              addedBetween(client, cluster.urls.getFirst(), young.path("position").asLong(), end))
+          .contains("late-4 moved_up")
+          .filteredOn(added -> !added.endsWith("moved_up"))
+          .containsOnly("news new");
+    }
+  }
+
+  private static List<String> matchIds(Cluster cluster, String search) throws Exception {
+    return cluster
+        .insist("GET", SUBSCRIPTIONS + "/" + search, "")
+        .required("matches")
+        .findValuesAsText("id");
+  }
+
+  /** Each match's id and cause. */
+  private static List<String> addedBetween(HttpClient client, URI gateway, long after, long end)
+      throws Exception {
+    var request = HttpRequest.newBuilder(gateway.resolve("/v1/changes?after=" + after)).build();
+    try (Stream<String> lines = client.send(request, BodyHandlers.ofLines()).body()) {
+      return lines
+          .filter(line -> line.startsWith("data:"))
+          .map(line -> ApiJson.parse(line.substring("data:".length())))
+          .takeWhile(event -> event.has("added") || event.path("position").asLong() < end)
+          .flatMap(event -> event.path("added").valueStream())
+          .map(match -> match.path("id").asText() + " " + match.path("cause").asText())
+          .toList();
     }
   }
 
@@ -73,8 +124,6 @@ class RespelledStoreIT {
     try (var cluster = StoreFoundingIT.start(dir)) {
       cluster.awaitHealthy();
       cluster.insist("POST", "/v1/cluster/finalize", "");
-      cluster.awaitStatus(
-          "the advice", now -> now.path("warnings").toString().contains("and restore it"));
       Path file = dir.resolve(StoredClusterIT.DESCRIPTION);
       String backup = next.resolve(StoredClusterIT.BACKUP).toString();
       run(nearwatch(List.of("backup", backup, "--cluster=" + file)));
@@ -82,20 +131,5 @@ class RespelledStoreIT {
     }
     run(nearwatch(StoreFoundingIT.restore(next)));
     return next;
-  }
-
-  @Test
-  @KnownBug(value = "a running store cannot change a post's words", failsWith = "50m2")
-  void theFinalizeAloneDoesSo() throws Exception {
-    Path dir = StoreFoundingIT.unpack("backup-words-0.4.0");
-    run(nearwatch(StoreFoundingIT.restore(dir)));
-    try (var cluster = StoreFoundingIT.start(dir)) {
-      cluster.awaitHealthy();
-      cluster.insist("POST", "/v1/cluster/finalize", "");
-      RevisedSearchesIT.awaitMatchers(cluster);
-
-      StoreFoundingIT.assertOldSearchesFindWhatNewOnesDo(cluster, dir);
-      StoreFoundingIT.assertNewSearchesFindOldPosts(cluster, Map.of("50m2", "Angebot: 50 m²"));
-    }
   }
 }

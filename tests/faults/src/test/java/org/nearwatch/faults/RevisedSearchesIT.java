@@ -17,7 +17,7 @@ class RevisedSearchesIT {
     try (var cluster = StoredClusterIT.open(dir, StoredClusterIT.RETENTION, 1000)) {
       cluster.awaitHealthy();
       cluster.insist("POST", "/v1/cluster/finalize", "");
-      awaitMatchers(cluster);
+      StoreFoundingIT.awaitRespelled(cluster);
       StoredFeaturesIT.assertOldSearchesDoWithoutApostrophes(cluster, dir);
 
       cluster.restartAll();
@@ -45,16 +45,5 @@ class RevisedSearchesIT {
       cluster.awaitHealthy();
       StoredFeaturesIT.assertOldSearchesDoWithoutApostrophes(cluster, dir);
     }
-  }
-
-  /** Until the matchers have been through all their subscriptions. */
-  static void awaitMatchers(Cluster cluster) throws Exception {
-    cluster.awaitStatus(
-        "the matchers to respell",
-        now ->
-            StoreFoundingIT.isFinalized(now)
-                && (!now.path("warnings").toString().contains("spellings")
-                    || cluster.withRole("matcher").stream()
-                        .allMatch(each -> Cluster.entry(now, each).has("respelled_level"))));
   }
 }

@@ -1,5 +1,6 @@
 package org.nearwatch.faults;
 
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.nearwatch.faults.Programs.nearwatch;
 import static org.nearwatch.faults.Programs.run;
@@ -9,9 +10,12 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +37,11 @@ class StoredFeaturesIT {
   /** Searches whose words later rules spell otherwise, and so match other posts. */
   private static final Pattern RESPELLED = Pattern.compile("levi|men's\"");
 
+  /** The words of the posts that later rules give other words. */
+  private static final Pattern REWORDED = Pattern.compile("men's|6s");
+
+  private static final UnaryOperator<JsonNode> ALL = UnaryOperator.identity();
+
   /** These tell when a read was made. */
   private static final List<String> OF_THE_MOMENT =
       List.of("position", "age_ms", "earliest_ms", "latest_ms");
@@ -43,17 +52,14 @@ class StoredFeaturesIT {
     Path dir = unpack(fixture);
     try (var cluster = StoredClusterIT.open(dir, StoredClusterIT.RETENTION, 1000)) {
       cluster.awaitHealthy();
-      assertAnswers(cluster, read(dir, ANSWERS));
+      assertAnswers(cluster, read(dir, ANSWERS), ALL);
       cluster.insist("POST", "/v1/cluster/finalize", "");
-      // With a store, a search that is respelled gains the old posts too.
-      assertAnswers(
-          cluster,
-          read(dir, ANSWERS).filter(old -> fixture.startsWith("plain") || !isRespelled(old)));
-      assertNextMatches(cluster, dir);
-      if (fixture.startsWith("plain")) {
-        StoreFoundingIT.awaitRespelled(cluster);
-        assertOldSearchesDoWithoutApostrophes(cluster, dir);
-      }
+      StoreFoundingIT.awaitRespelled(cluster);
+      boolean isPlain = fixture.startsWith("plain");
+      UnaryOperator<JsonNode> kept = isPlain ? ALL : StoredFeaturesIT::withoutRewordedPositions;
+      assertAnswers(cluster, isPlain ? read(dir, ANSWERS) : withLevisFound(dir), kept);
+      assertNextMatches(cluster, dir, kept);
+      assertOldSearchesDoWithoutApostrophes(cluster, dir);
       assertThat(cluster.awaitHealthy().findValues("copies_fetched_total"))
           .isNotEmpty()
           .allMatch(count -> count.asInt() == 0);
@@ -75,9 +81,8 @@ class StoredFeaturesIT {
       cluster.awaitHealthy();
       // A restore counts as a claim of every source.
       assertAnswers(
-          cluster,
-          read(stored, ANSWERS).filter(old -> !path(old).startsWith(SOURCES) && !isRespelled(old)));
-      assertNextMatches(cluster, stored);
+          cluster, read(stored, ANSWERS).filter(old -> !path(old).startsWith(SOURCES)), ALL);
+      assertNextMatches(cluster, stored, ALL);
     }
   }
 
@@ -128,20 +133,57 @@ class StoredFeaturesIT {
     return old.required("path").asText();
   }
 
-  private static void assertAnswers(Cluster cluster, Stream<JsonNode> answers) {
-    assertThat(Programs.sideBySide(answers.toList(), old -> assertAnswer(cluster, old)))
+  private static void assertAnswers(
+      Cluster cluster, Stream<JsonNode> answers, UnaryOperator<JsonNode> kept) {
+    assertThat(Programs.sideBySide(answers.toList(), old -> assertAnswer(cluster, old, kept)))
         .isNotEmpty();
   }
 
-  private static JsonNode assertAnswer(Cluster cluster, JsonNode old) throws Exception {
+  private static JsonNode assertAnswer(Cluster cluster, JsonNode old, UnaryOperator<JsonNode> kept)
+      throws Exception {
     var now = cluster.answer("GET", path(old), "");
     assertThat(now.statusCode()).as(path(old)).isEqualTo(old.required("status").asInt());
     if (now.statusCode() == 200) {
       ObjectNode body = old.required("body").deepCopy();
       body.remove(path(old).startsWith(POSTS) ? List.of() : OF_THE_MOMENT);
-      assertHas(ApiJson.parse(now.body()), body, path(old));
+      assertHas(kept.apply(ApiJson.parse(now.body())), kept.apply(body), path(old));
     }
     return old;
+  }
+
+  /** With a store, a search for "levis" gains the old posts that its owner's for "men's" has. */
+  private static Stream<JsonNode> withLevisFound(Path dir) throws IOException {
+    Map<JsonNode, JsonNode> jeans =
+        read(dir, ANSWERS)
+            .filter(old -> old.at("/body/all/0").asText().equals("men's"))
+            .collect(toMap(old -> old.at("/body/owner"), old -> old.at("/body/matches")));
+    List<JsonNode> answers = read(dir, ANSWERS).toList();
+    for (JsonNode old : answers) {
+      if (old.at("/body/keywords/0").asText().equals("levis")) {
+        old.withObjectProperty("body").set("matches", jeans.get(old.at("/body/owner")));
+      }
+    }
+    return answers.stream();
+  }
+
+  /** A post that is reworded gets a new position, and so another rank among those at its place. */
+  private static JsonNode withoutRewordedPositions(JsonNode answer) {
+    ObjectNode kept = answer.deepCopy();
+    List<JsonNode> reworded =
+        kept.findParents("text").stream()
+            .filter(
+                post -> REWORDED.matcher(post.path("text") + " " + post.path("keywords")).find())
+            .toList();
+    reworded.forEach(post -> ((ObjectNode) post).remove("position"));
+    if (!reworded.isEmpty() && kept.has("matches")) {
+      Comparator<JsonNode> order =
+          Comparator.comparingDouble((JsonNode match) -> match.path("distance_m").asDouble())
+              .thenComparingLong(match -> match.path("position").asLong())
+              .thenComparing(match -> match.path("id").asText());
+      List<JsonNode> matches = kept.path("matches").valueStream().sorted(order).toList();
+      kept.putArray("matches").addAll(matches);
+    }
+    return kept;
   }
 
   /** A later release may add fields. */
@@ -158,7 +200,8 @@ class StoredFeaturesIT {
     }
   }
 
-  private static void assertNextMatches(Cluster cluster, Path stored) throws Exception {
+  private static void assertNextMatches(Cluster cluster, Path stored, UnaryOperator<JsonNode> kept)
+      throws Exception {
     send(cluster, Files.readAllLines(stored.resolve(NEXT_POSTS)));
     List<JsonNode> results =
         read(stored, NEXT_ANSWERS)
@@ -166,9 +209,9 @@ class StoredFeaturesIT {
             .toList();
     assertThat(
             Programs.sideBySide(
-                results, old -> matchIds(old, cluster.insist("GET", path(old), ""))))
+                results, old -> matchIds(old, kept.apply(cluster.insist("GET", path(old), "")))))
         .containsExactlyElementsOf(
-            results.stream().map(old -> matchIds(old, old.required("body"))).toList());
+            results.stream().map(old -> matchIds(old, kept.apply(old.required("body")))).toList());
   }
 
   private static String matchIds(JsonNode old, JsonNode result) {

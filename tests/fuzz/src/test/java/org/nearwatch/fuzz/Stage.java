@@ -16,6 +16,7 @@ import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
+import org.nearwatch.core.record.PostSpeller;
 import org.nearwatch.delivery.DeliveryLimits;
 import org.nearwatch.gateway.GatewayNode;
 import org.nearwatch.log.LogNode;
@@ -85,7 +86,7 @@ final class Stage {
           case ROUTER -> new RouterNode(env, cluster, self);
           case MATCHER -> new MatcherNode(env, cluster, self);
           case PLANNER -> new PlannerNode(env, cluster, self);
-          case STORE -> new StoreNode(env, cluster, self);
+          case STORE -> new StoreNode(env, cluster, self, PostSpeller.NONE);
           case GATEWAY ->
               Users.attach(
                   env,

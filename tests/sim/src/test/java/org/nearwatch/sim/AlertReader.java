@@ -188,6 +188,7 @@ final class AlertReader {
     private Alert.Reason callFor(Subscription search, long at) {
       Listing post = feed.post(at);
       if (post == null
+          || post.sent.position != at
           || PostFacts.isOverdue(feed.stored(at), 0)
           || at < search.key.position()
           || search.hasEndedBy(at)

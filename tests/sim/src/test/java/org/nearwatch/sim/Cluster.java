@@ -201,7 +201,7 @@ final class Cluster {
           case ROUTER -> new RouterNode(env, own, self);
           case MATCHER -> new MatcherNode(env, own, self, heap());
           case PLANNER -> new PlannerNode(env, own, self);
-          case STORE -> new StoreNode(env, own, self, _ -> storeSizes);
+          case STORE -> new StoreNode(env, own, self, Traffic::respell, _ -> storeSizes);
           case LOG -> throw new IllegalArgumentException("the log starts its own nodes");
         };
     PresenceReporter.start(env, spec, self, node);

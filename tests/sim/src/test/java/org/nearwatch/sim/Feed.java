@@ -70,7 +70,7 @@ final class Feed {
     widenListeners.add(listener);
   }
 
-  /** Hears each post and subscribe, with its position. */
+  /** Hears each post and subscribe that a user has sent, with its position. */
   void onWrite(ObjLongConsumer<byte[]> listener) {
     writeListeners.add(listener);
   }
@@ -164,9 +164,23 @@ final class Feed {
           widenListeners.forEach(each -> each.accept(Widen.read(record, 0, record.length)));
       default -> {}
     }
-    if (Records.kind(record, 0) <= Records.SUBSCRIBE) {
+    if (Records.kind(record, 0) == Records.POST && PostFacts.reworded(record) != null) {
+      reworded(postsByPosition.get(position));
+    } else if (Records.kind(record, 0) <= Records.SUBSCRIBE) {
       writeListeners.forEach(listener -> listener.accept(record, position));
     }
+  }
+
+  private void reworded(Listing post) {
+    Listing old = postsByPosition.get(Removal.post(record(post.position - 1), 0));
+    byte[] today = Traffic.respell(old.record, plan.level());
+    POSTS_COME_AND_GO.require(
+        !Arrays.equals(today, old.record)
+            && Arrays.equals(
+                post.record, PostFacts.rewording(today, old.position, old.record, old.position)),
+        () -> post.position + " is not " + old.position + " with today's words");
+    post.sent = old.sent;
+    trace.count("reworded");
   }
 
   private void posted(Listing post) {

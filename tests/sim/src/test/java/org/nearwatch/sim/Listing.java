@@ -22,6 +22,9 @@ final class Listing {
 
   long removedAt = Long.MAX_VALUE;
 
+  /** The version that its sender wrote: itself, unless it is reworded. */
+  Listing sent = this;
+
   Listing(long position, byte[] record) {
     this.position = position;
     this.record = record;

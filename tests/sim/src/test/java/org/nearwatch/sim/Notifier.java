@@ -218,7 +218,8 @@ final class Notifier {
       PostFacts.Origin origin = PostFacts.origin(post.record());
       long newsAt = origin == null ? at : origin.position();
       RESULTS_ARE_EXACT.require(
-          Arrays.equals(contentAt(newsAt), contentAt(at)),
+          Arrays.equals(
+              contentAt(newsAt), contentAt(origin == null ? at : feed.post(at).sent.position)),
           () -> "%d passes for %d with another expiry".formatted(at, newsAt));
       if (origin == null
           && at < subscription.versionAt(position)
@@ -237,9 +238,19 @@ final class Notifier {
               ? !(first
                   && isYounger
                   && newsAt > (origin == null ? after : Math.max(after, lastProgress))
+                  && (PostFacts.reworded(post.record()) == null
+                      || wasOwed(subscription, newsAt, at))
                   && LongStream.rangeClosed(at, position).allMatch(p -> has(subscription, p, at)))
-              : isYounger && (cause == Cause.EDITED) == replaced,
+              : isYounger
+                  && (origin == null || newsAt > after)
+                  && (cause == Cause.EDITED) == replaced,
           () -> "%s got %d at %d as %s".formatted(subscription, at, position, cause));
+    }
+
+    /** Whether a post stayed in a result until it was reworded, and this reader was not told. */
+    private boolean wasOwed(Subscription subscription, long post, long rewordedAt) {
+      return !told.contains(new Match(subscription.key.position(), post))
+          && LongStream.range(post, rewordedAt - 1).allMatch(p -> has(subscription, p, post));
     }
 
     @Override

@@ -31,6 +31,7 @@ final class Search {
   /** Every post so far that passes its filters, live or not, nearest first. */
   private final List<Ranked> hits = new ArrayList<>();
 
+  private final long after;
   private int scanned;
 
   /** {@code posts} goes on growing. So many of them are {@code older} than the subscription. */
@@ -50,6 +51,7 @@ final class Search {
     leastPrice = facts.where().length == 0 ? 0 : Traffic.leastPriceOf(record);
     pin = Listing.vectorOf(record);
     scanned = facts.existing() ? 0 : older;
+    after = scanned == 0 ? 0 : posts.get(scanned - 1).position;
   }
 
   /** Nearest first, however many. */
@@ -61,7 +63,7 @@ final class Search {
   }
 
   private void consider(Listing post) {
-    if (matches(post)) {
+    if (matches(post) && post.sent.position > after) {
       Ranked hit = new Ranked(rank(post), post);
       hits.add(-Collections.binarySearch(hits, hit, NEAREST_FIRST) - 1, hit);
     }

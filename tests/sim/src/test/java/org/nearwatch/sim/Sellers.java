@@ -201,7 +201,7 @@ final class Sellers {
     ACKNOWLEDGED_WRITES_SURVIVE.require(
         sent.post == null
             ? live.isEmpty()
-            : live.size() == 1 && isStoredAs(sent.post, live.getFirst().record),
+            : live.size() == 1 && isStoredAs(sent.post, live.getFirst().sent.record),
         () -> "%s has %d live posts at %s".formatted(sent.id, live.size(), outcome));
     Outcome first = sent.answer;
     WRITES_ARE_STORED_ONCE.require(

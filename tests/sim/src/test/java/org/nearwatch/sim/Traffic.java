@@ -109,6 +109,21 @@ final class Traffic {
         place.latE7(), place.lonE7(), words.toString().getBytes(UTF_8), postFacts(), body);
   }
 
+  /** Plays a release by whose rules a post gains one word, and has another in place of a third. */
+  static byte[] respell(byte[] post, int level) {
+    String old = Listing.wordsOf(post);
+    String words = old.replace("desk", "table");
+    words += old.contains("sofa") && !old.contains("lamp") ? "\nlamp" : "";
+    return level < PostFacts.ORIGIN_LEVEL || words.equals(old)
+        ? post
+        : Records.post(
+            Records.latE7(post, 0),
+            Records.lonE7(post, 0),
+            words.getBytes(UTF_8),
+            PostFacts.of(post, 0),
+            Arrays.copyOfRange(post, Records.bodyFrom(post, 0), post.length));
+  }
+
   static byte[] bodyWithId(String id, byte[] data) {
     return new WireWriter().u8(ID_AND_DATA).string(id).bytes(data).toBytes();
   }

@@ -40,7 +40,10 @@ public enum Signal {
   COPIES_LENDING,
   /** With a store, how many groups it cannot replay, since they were too large for its heap. */
   COPIES_OUTGROWN,
-  /** The format level whose spellings a matcher has just given to all its live groups. */
+  /**
+   * The format level whose spellings a matcher or a store node has just given to all its live
+   * copies.
+   */
   RESPELLED_LEVEL,
   ROUTE_LAG_MILLIS,
   /** 1 while a gateway holds back posts that come no faster than they used to. */

@@ -9,7 +9,7 @@ import org.nearwatch.core.cluster.Signal;
 
 /**
  * When a plan comes to have {@link Plan#oldSpellings}, and when that ends. Matchers respell their
- * groups. Only a restore respells a store's posts. See journal/bug-old-spellings.md.
+ * groups, and store nodes reword their posts. See journal/bug-old-spellings.md.
  */
 public final class OldSpellings {
   /**
@@ -24,17 +24,28 @@ public final class OldSpellings {
     return LEVELS.stream().anyMatch(level -> from < level && level <= to);
   }
 
-  /** Whether some holder of each group says that it has been through all of that. */
+  /**
+   * Whether some holder of each group and of each shard says that it has been through all of that.
+   */
   public static boolean areRespelled(Plan plan, Roster roster) {
     return plan.oldSpellings()
-        && !plan.hasStore()
         && plan.groups().values().stream()
             .allMatch(
                 group ->
                     group.matchers().stream()
                         .map(roster::get)
-                        .anyMatch(
-                            seen -> seen != null && hasRespelled(seen.status(), group, plan)));
+                        .anyMatch(seen -> seen != null && hasRespelled(seen.status(), group, plan)))
+        && plan.shards().stream().allMatch(shard -> isReworded(shard, plan, roster));
+  }
+
+  private static boolean isReworded(Shard shard, Plan plan, Roster roster) {
+    return shard.isSettled(plan.losses())
+        && new ShardCopies(plan, roster)
+            .liveHolders(shard).stream()
+                .map(roster::get)
+                .anyMatch(
+                    seen ->
+                        seen != null && seen.status().get(Signal.RESPELLED_LEVEL) == plan.level());
   }
 
   private static boolean hasRespelled(NodeStatus matcher, Group group, Plan plan) {
@@ -44,14 +55,12 @@ public final class OldSpellings {
 
   /** What an operator should know of them. */
   public static Optional<String> warning(Plan plan) {
-    if (!plan.oldSpellings()) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        plan.hasStore()
-            ? "posts from before the upgrade lack this release's new spellings, and are missed by"
-                + " searches that only those would match: take a backup, and restore it"
-            : "the matchers are giving the searches from before the upgrade this release's new"
-                + " spellings");
+    String writes = plan.hasStore() ? "searches and posts" : "searches";
+    return plan.oldSpellings()
+        ? Optional.of(
+            "the "
+                + writes
+                + " from before the upgrade are being given this release's new spellings")
+        : Optional.empty();
   }
 }

@@ -132,7 +132,6 @@ public final class Rehousing {
         shards,
         old.level(),
         old.lostHistory(),
-        // A restore respells a store, but leaves `all` and `none` as they are when it makes one.
-        old.oldSpellings() && !old.hasStore());
+        old.oldSpellings());
   }
 }

@@ -12,21 +12,24 @@ import org.nearwatch.core.wire.WireWriter;
  * What roles other than the gateway need to know of a post, beyond its place and words.
  *
  * <pre>
- *   flags:1  [expiresAtMillis:8  expiresAt]  [origin:8]  each attribute: name  a {@link Value}
+ *   flags:1  [expiresAtMillis:8  expiresAt]  [origin:8]  [since:8  putAt:8]
+ *   each attribute: name  a {@link Value}
  * </pre>
  *
  * @param replaces whether it took the place of a live post with its id
  * @param expiresAtMillis {@link #NEVER}, or the time of day from which it may be removed
  * @param expiresAt that time as it was given; empty if it came from the cluster's setting
- * @param origin null unless it differs from the post that it replaces only in its expiry
+ * @param origin null unless it differs from the post that it replaces only in its expiry or words
+ * @param reworded null unless the cluster itself wrote it, to give an old post today's words
  */
 public record PostFacts(
     boolean replaces,
     long expiresAtMillis,
     String expiresAt,
     List<Attribute> attributes,
-    @Nullable Origin origin) {
-  /** The format level from which a post may have an {@link Origin}. */
+    @Nullable Origin origin,
+    @Nullable Reworded reworded) {
+  /** The format level from which a post may have an {@link Origin}, or be {@link Reworded}. */
   public static final int ORIGIN_LEVEL = 3;
 
   public static final long NEVER = Long.MAX_VALUE;
@@ -41,18 +44,28 @@ public record PostFacts(
   private static final int OVERDUE = 4;
   private static final int HAS_ORIGIN = 8;
   private static final int ORIGIN_REPLACED = 16;
-  private static final int FLAGS = REPLACES | EXPIRES | OVERDUE | HAS_ORIGIN | ORIGIN_REPLACED;
+  private static final int REWORDED = 32;
+  private static final int FLAGS =
+      REPLACES | EXPIRES | OVERDUE | HAS_ORIGIN | ORIGIN_REPLACED | REWORDED;
 
   /** The name is escaped as for JSON, and has no quotes. */
   public record Attribute(String name, Value value) {}
 
-  /** The first of a row of posts that differ only in their expiry. Only that one is news. */
+  /** The first of a row of posts that differ only in expiry or words. Only that one is news. */
   public record Origin(long position, boolean replaced) {}
+
+  /**
+   * What a post keeps of its sender's version.
+   *
+   * @param since that one's position, by which it is earlier or later than a subscribe
+   * @param putAt the same, or that of its last renewal
+   */
+  public record Reworded(long since, long putAt) {}
 
   /** Of a post that is news itself. */
   public PostFacts(
       boolean replaces, long expiresAtMillis, String expiresAt, List<Attribute> attributes) {
-    this(replaces, expiresAtMillis, expiresAt, attributes, null);
+    this(replaces, expiresAtMillis, expiresAt, attributes, null, null);
   }
 
   boolean isEmpty() {
@@ -61,12 +74,19 @@ public record PostFacts(
 
   void write(WireWriter out) {
     int ofOrigin = origin == null ? 0 : HAS_ORIGIN | (origin.replaced ? ORIGIN_REPLACED : 0);
-    out.u8((replaces ? REPLACES : 0) | (expiresAtMillis == NEVER ? 0 : EXPIRES) | ofOrigin);
+    out.u8(
+        (replaces ? REPLACES : 0)
+            | (expiresAtMillis == NEVER ? 0 : EXPIRES)
+            | ofOrigin
+            | (reworded == null ? 0 : REWORDED));
     if (expiresAtMillis != NEVER) {
       out.i64(expiresAtMillis).string(expiresAt);
     }
     if (origin != null) {
       out.i64(origin.position);
+    }
+    if (reworded != null) {
+      out.i64(reworded.since).i64(reworded.putAt);
     }
     attributes.forEach(attribute -> attribute.value.write(out.string(attribute.name)));
   }
@@ -82,7 +102,9 @@ public record PostFacts(
     String given = (flags & EXPIRES) == 0 ? "" : in.string();
     Origin origin =
         (flags & HAS_ORIGIN) == 0 ? null : new Origin(in.i64(), (flags & ORIGIN_REPLACED) != 0);
-    return new PostFacts((flags & REPLACES) != 0, millis, given, readAttributes(in), origin);
+    Reworded reworded = (flags & REWORDED) == 0 ? null : new Reworded(in.i64(), in.i64());
+    return new PostFacts(
+        (flags & REPLACES) != 0, millis, given, readAttributes(in), origin, reworded);
   }
 
   /** Reads all that is left as attributes. */
@@ -104,23 +126,52 @@ public record PostFacts(
 
   /** The same post, as one that takes another's place. */
   public static byte[] replacing(byte[] post) {
-    return replacing(post, null);
+    return replacing(post, null, null);
   }
 
   /** The same post, as one that takes the place of another that differs only in its expiry. */
   public static byte[] succeeding(byte[] post, long position, byte[] other) {
-    Origin origin = origin(other);
-    return replacing(post, origin == null ? new Origin(position, replaces(other, 0)) : origin);
+    return replacing(post, originOf(position, other), null);
+  }
+
+  /**
+   * The same post, as one that takes the place of another that differs only in its words.
+   *
+   * @param putAt where a sender last put or renewed the other
+   */
+  public static byte[] rewording(byte[] post, long position, byte[] other, long putAt) {
+    return replacing(
+        post, originOf(position, other), new Reworded(since(other, 0, position), putAt));
+  }
+
+  private static Origin originOf(long position, byte[] post) {
+    Origin origin = origin(post);
+    return origin == null ? new Origin(position, replaces(post, 0)) : origin;
+  }
+
+  public static @Nullable Reworded reworded(byte[] post) {
+    return has(post, 0, REWORDED) ? of(post, 0).reworded : null;
+  }
+
+  /** A post counts for the subscribes before this, which is its position unless it is reworded. */
+  public static long since(byte[] data, int at, long position) {
+    return has(data, at, REWORDED)
+        ? Bytes.getLong(data, attributesFrom(data, at) - 2 * Long.BYTES)
+        : position;
   }
 
   public static @Nullable Origin origin(byte[] post) {
     return has(post, 0, HAS_ORIGIN) ? of(post, 0).origin : null;
   }
 
-  private static byte[] replacing(byte[] post, @Nullable Origin origin) {
+  private static byte[] replacing(
+      byte[] post, @Nullable Origin origin, @Nullable Reworded reworded) {
     PostFacts old = of(post, 0);
     byte[] next =
-        with(post, new PostFacts(true, old.expiresAtMillis, old.expiresAt, old.attributes, origin));
+        with(
+            post,
+            new PostFacts(
+                true, old.expiresAtMillis, old.expiresAt, old.attributes, origin, reworded));
     setOverdue(next, 0, isOverdue(post, 0));
     return next;
   }
@@ -142,7 +193,8 @@ public record PostFacts(
   /** The same post, with an expiry that comes from the cluster's setting. */
   public static byte[] expiring(byte[] post, long atMillis) {
     PostFacts old = of(post, 0);
-    return with(post, new PostFacts(old.replaces, atMillis, "", old.attributes, old.origin));
+    return with(
+        post, new PostFacts(old.replaces, atMillis, "", old.attributes, old.origin, old.reworded));
   }
 
   private static byte[] with(byte[] post, PostFacts facts) {
@@ -193,6 +245,7 @@ public record PostFacts(
       in.skip(in.varint());
     }
     in.skip((flags & HAS_ORIGIN) == 0 ? 0 : Long.BYTES);
+    in.skip((flags & REWORDED) == 0 ? 0 : 2 * Long.BYTES);
     return in;
   }
 

@@ -52,7 +52,7 @@ final class SharedQuestion {
   @Nullable Share shareOf(Want want, List<StoredMatch> answer) {
     List<StoredMatch> own =
         answer.stream()
-            .filter(match -> match.position() > want.after() && match.rank() <= want.rank())
+            .filter(match -> match.since() > want.after() && match.rank() <= want.rank())
             .limit(want.places())
             .toList();
     if (own.size() == want.places()) {

@@ -157,7 +157,7 @@ final class Survey {
     for (int i = 0; i < posts.size() && posts.get(i).rank() <= far * far; i++) {
       StoredMatch post = posts.get(i);
       double rank = rank(pin, vectors, 3 * i);
-      if (!reach.includes(rank, post.position()) || post.position() <= want.after()) {
+      if (!reach.includes(rank, post.position()) || post.since() <= want.after()) {
         continue;
       }
       Boolean passes = post.passes(where);

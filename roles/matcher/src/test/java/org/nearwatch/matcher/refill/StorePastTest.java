@@ -30,9 +30,7 @@ class StorePastTest {
   private static final Optional<PastAnswer> FOUND =
       Optional.of(
           new PastAnswer(
-              List.of(new StoredMatch(1, POST, 0, 0, 0, null)),
-              List.of(),
-              PastAnswer.Memory.WHOLE));
+              List.of(new StoredMatch(1, POST, 0, 0, 0)), List.of(), PastAnswer.Memory.WHOLE));
 
   private record Call(
       List<PastQuestion> questions,

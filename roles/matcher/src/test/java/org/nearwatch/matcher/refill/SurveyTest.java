@@ -129,6 +129,7 @@ class SurveyTest {
             new StoredMatch(
                 rank,
                 position,
+                position,
                 latE7,
                 lonE7,
                 0,

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -163,10 +164,10 @@ public final class Contents {
     formatLevel = level;
   }
 
-  /** Adds a post or a subscribe, which is later than all so far. */
+  /** Adds a post or a subscribe, which is later than all so far. A reworded post ends no other. */
   public void add(long position, byte[] record) throws IOException {
     byte[] id =
-        Records.kind(record, 0) == Records.POST
+        Records.kind(record, 0) == Records.POST && PostFacts.reworded(record) == null
             ? Records.id(record, 0, record.length)
             : new byte[0];
     for (Doc older : id.length == 0 ? List.<Doc>of() : postsWithHashOf(id)) {
@@ -481,6 +482,40 @@ public final class Contents {
       }
     }
     return true;
+  }
+
+  /**
+   * The same for the live posts between two positions that no later one has superseded, oldest
+   * first, as {@link #lookUp} gives them.
+   *
+   * @param unreadable is given the positions of the damaged ones
+   */
+  public boolean visitPosts(
+      long after, long through, Predicate<Stored> visitor, LongConsumer unreadable)
+      throws IOException {
+    boolean[] goesOn = {true};
+    for (int i = 0; i < runs.size() && goesOn[0]; i++) {
+      Run run = runs.get(i);
+      run.visit(
+          Key.POSITION,
+          after + 1,
+          0,
+          through,
+          (position, doc) -> {
+            if (run.states.isLive(doc)
+                && run.kind(doc) == Records.POST
+                && !superseded.contains(position)) {
+              try {
+                goesOn[0] = visitor.test(renewals.applyTo(new Stored(position, run.record(doc))));
+              } catch (IOException e) {
+                onDamage.accept(e);
+                unreadable.accept(position);
+              }
+            }
+            return goesOn[0];
+          });
+    }
+    return goesOn[0];
   }
 
   /**

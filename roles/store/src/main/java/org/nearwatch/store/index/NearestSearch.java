@@ -157,13 +157,15 @@ final class NearestSearch {
   /** Considers a post that it wants, which it may have judged before. */
   void judge(double rank, long position, boolean isLive, byte[] post, int effort) {
     effortLeft -= effort + where.length / FILTER_BYTES_AN_EFFORT;
-    if (!matches(post)) {
+    long since = PostFacts.since(post, 0, position);
+    if (since <= question.after() || !matches(post)) {
       return;
     }
     var match =
         new StoredMatch(
             rank,
             position,
+            since,
             Records.latE7(post, 0),
             Records.lonE7(post, 0),
             shard,

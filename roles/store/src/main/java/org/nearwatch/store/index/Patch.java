@@ -134,12 +134,6 @@ public final class Patch {
     return wanted.size() - unread.size() < before || unread.size() < unreadBefore;
   }
 
-  public void reword(Rewording rewording) throws IOException {
-    for (var doc : records.long2ObjectEntrySet()) {
-      doc.setValue(rewording.apply(doc.getLongKey(), doc.getValue()));
-    }
-  }
-
   /** Whether any doc has yet to be written. */
   public boolean hasMore() {
     return !records.isEmpty();

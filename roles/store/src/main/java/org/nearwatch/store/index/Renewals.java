@@ -66,7 +66,8 @@ record Renewals(List<Run> runs) {
   Stored applyTo(Stored post) throws IOException {
     Found renewal = of(post.position());
     if (renewal == null) {
-      return post;
+      PostFacts.Reworded reworded = PostFacts.reworded(post.record());
+      return reworded == null ? post : new Stored(post.position(), post.record(), reworded.putAt());
     }
     long expiry = Renewal.expiresAtMillis(renewal.run.record(renewal.doc), 0);
     // An expiry that its writer gave never moves, and keeps its spelling.
