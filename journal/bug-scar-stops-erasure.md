@@ -36,7 +36,7 @@ The last line keeps those ranges, with the holes that may lie in them (`IndexDou
 | A post's id | Its digest decides, for every id in the range |
 | A renewal's key | Whatever asks for the renewal of an earlier post in the range fails, as it did at the bad block |
 | A subscribe's owner, pin or mark of alerts | A page that meets the range fails |
-| An expiry | Nobody: the post stays until it is withdrawn or replaced, since it may have had no expiry. Before, the bad block stopped the sweep of all later posts |
+| An expiry | The hole is filed under the end of the range, and the store does not say that it has swept past the range's start |
 
 | option | verdict |
 |---|---|
@@ -52,4 +52,26 @@ A spare is kept while the holder has a doubt. Lost digests did not count at firs
 
 **Tests.** `LastingDamageTest.soTheyAreIfTheIndexIsDamagedToo` was the known bug. `DamagedIndexTest` spoils each block of an index in turn, rewrites twice, and holds 600 questions, lookups and pages to the answers of the sound segment.
 
-**Not covered.** A mend finds no scar, and so nothing is rewritten, if the last line is lost, or both a live doc's row and its entry in the table of positions. Such a doc has no name, so its removal cannot be applied, and the shard stops.
+**A copy that cannot run.** The first version left the rewrite to a running copy. But one whose replay meets the bad table stops before it has heard of the scar, at every load. The mend now rewrites for such a copy (`soTheyAreIfThatKeepsTheCopyFromRunning`).
+
+### A lost expiry
+
+The first version never swept such a post, since a missing entry may also mean "never expires". The last line now has a bit for each doc in the table of expiries, and the table's last key. So the range is always finite, but for a segment from before level 3.
+
+Nothing can be more punctual. Take two feeds that differ only in this expiry, one at each end of the range. With the record and the entry lost, the store's readable bytes are the same, so it removes the post at the same time in both.
+Before the end of the range, that is early for one, and a removal is for good. A matcher's body does not help in general: it lacks the expiry of a renewal, which only the store has.
+The promise is that no post leaves early, and none late while the cluster is healthy, which it is not while it has a scar.
+
+### A shard that has stopped
+
+A shard stops if it cannot apply the feed on any node, and then erases nothing (`soTheyAreIfItHasLostItsLastLine`).
+
+No design can erase in every such case. Only the checkpoint says which docs are removed, and the feed before it is trimmed. If it is lost everywhere, removed and live records look alike, so erasing one risks the only copy of the other.
+
+That proof does not cover three lesser cases, in which a record is lost on every node together with one of these: its segment's last line, both places that give its position, or its key if it is a renewal or a revision.
+The copy then cannot tell which doc a removal ends. Erasing there is possible, and was not built. It would need:
+
+- A checkpoint that names stretches of the feed of which the copy knows nothing, and takes each removal out of them.
+- A copy that applies the feed, and yet answers no question, no lookup, and no comparison of digests, since the lost docs may be anything. So it would erase, and still not serve.
+- Fetches, backups and spares that heed those stretches, though every block is sound. That was turned down above as the likeliest way to lose a record.
+- A new way back. Today the log keeps the feed, so an old folder catches up and the shard is whole again. That feed has the removed posts' words, so it would have to go.

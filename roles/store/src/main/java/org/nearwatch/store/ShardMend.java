@@ -3,6 +3,7 @@ package org.nearwatch.store;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.nearwatch.core.io.Address;
@@ -182,6 +183,27 @@ final class ShardMend {
         () -> Scar.of(old.file(), patch.lacking(), shop.env.disk()),
         scar -> {
           scars.add(scar);
+          if (copy.phase().hasFailed()) {
+            reindex(grafted, scar);
+          } else {
+            examineNext();
+          }
+        });
+  }
+
+  /** A copy that runs would do this itself, but a bad table may keep it from running. */
+  private void reindex(Image.Part old, Scar scar) {
+    String name = copy.shelf.newName();
+    long salt = loop.random().nextLong();
+    int level = shop.env.level().current();
+    newNames.add(name);
+    chore(
+        () -> Optional.ofNullable(wreck.reindexed(old, scar, name, salt, loop.wallMillis(), level)),
+        written -> {
+          if (written.isPresent()) {
+            parts.set(parts.size() - 1, written.get());
+            damaged.add(old.file());
+          }
           examineNext();
         });
   }

@@ -234,6 +234,10 @@ class DamagedIndexTest {
     List<Long> due = new ArrayList<>();
     try {
       contents.visitExpired(4000, post -> due.add(post.position()));
+      assertThat(contents.sweptThrough(4000)).isLessThanOrEqualTo(sound.sweptThrough(4000));
+      List<Long> atLast = new ArrayList<>();
+      contents.visitExpired(6000, post -> atLast.add(post.position()));
+      assertThat(atLast).as("posts that ever expire").hasSameElementsAs(truth.live.keySet());
     } catch (DamageException _) {
       // The key of a lost renewal is lost too, so some posts may have been renewed.
       stoppedSweeps++;

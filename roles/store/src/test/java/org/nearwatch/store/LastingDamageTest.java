@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -325,10 +326,56 @@ class LastingDamageTest {
     assertErasedOnceRemoved(readable);
   }
 
+  /** The removals are in the feed before any mend, and meet the bad block in some table. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0.45, 0.5, 0.55, 0.6})
+  void soTheyAreIfThatKeepsTheCopyFromRunning(double where) throws IOException {
+    damageTheOnlyCopy();
+    String scarred =
+        rig.segments("s0").stream()
+            .filter(name -> ShardDraft.owns(0, name))
+            .max(Comparator.comparingLong(name -> rig.machine("s0").disk().open(name).size()))
+            .orElseThrow();
+    rig.churn(3);
+    List<Long> readable = readablePositions();
+    List<String> ids = idsOf(readable);
+    rig.machine("s0").kill();
+    SimDisk disk = rig.machine("s0").disk();
+    for (int bit = 0; bit < 4; bit++) {
+      disk.flipBit(scarred, (int) (where * disk.open(scarred).size()), bit);
+    }
+    rig.remove(readable);
+    rig.start("s0");
+
+    rig.await("every shard", () -> rig.figure("s0", "shards_live") == Rig.SHARDS);
+    assertErased(ids);
+  }
+
+  @Test
+  @KnownBug(
+      value = "a shard that cannot apply the feed keeps its files, and the log that feed",
+      failsWith = "[removed posts in the files]")
+  void soTheyAreIfItHasLostItsLastLine() throws IOException {
+    damageTheOnlyCopy();
+    List<Long> readable = readablePositions();
+    rig.damage("s0", 0, 1);
+    rig.restartOn("s0", rig.machine("s0").disk());
+
+    assertErasedOnceRemoved(readable);
+  }
+
+  private List<String> idsOf(List<Long> posts) {
+    return posts.stream().map(each -> rig.truth.live.get(each).id()).toList();
+  }
+
   private void assertErasedOnceRemoved(List<Long> posts) throws IOException {
-    List<String> ids = posts.stream().map(each -> rig.truth.live.get(each).id()).toList();
+    List<String> ids = idsOf(posts);
     rig.churn(3);
     rig.remove(posts.stream().filter(rig.truth.live::containsKey).toList());
+    assertErased(ids);
+  }
+
+  private void assertErased(List<String> ids) throws IOException {
     rig.world.runFor(2 * Rig.SMALL.keepRemovedMillis() + 10_000);
 
     StringBuilder files = new StringBuilder();

@@ -97,11 +97,7 @@ public final class Contents {
     Contents contents = new Contents(shard, image);
     try {
       for (Image.Part part : image.parts()) {
-        IndexSegment segment = IndexSegment.open(disk, part.file());
-        segment.states = States.unpack(part.packedStates());
-        segment.states.renewed.or(part.renewed());
-        segment.grafts = part.grafts();
-        contents.runs.add(contents.runs.size() - 1, segment);
+        contents.runs.add(contents.runs.size() - 1, IndexSegment.open(disk, part));
       }
       if (image.digest() == 0) {
         contents.recount();
@@ -432,6 +428,7 @@ public final class Contents {
   public long sweptThrough(long wallMillis) throws IOException {
     long[] through = {wallMillis};
     for (Run run : runs) {
+      through[0] = Math.min(through[0], Math.max(1, run.earliestDoubtedExpiry()) - 1);
       run.visit(
           Key.EXPIRY,
           Long.MIN_VALUE,

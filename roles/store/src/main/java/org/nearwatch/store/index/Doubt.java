@@ -44,6 +44,14 @@ record Doubt(IntSortedSet docs, LongArrayList ranges) {
     return false;
   }
 
+  long least() {
+    return ranges.longStream().min().orElseThrow();
+  }
+
+  long most() {
+    return ranges.longStream().max().orElseThrow();
+  }
+
   void write(WireWriter out) {
     out.list(docs, (doc, _) -> out.varint(doc));
     out.longs(ranges.elements(), docs.isEmpty() ? 0 : ranges.size());

@@ -103,10 +103,14 @@ final class FreshIndex {
             doubt);
     holes.forEach(
         (oldDoc, doc) -> {
-          if (!doubt.ranges().isEmpty()
-              && keys(key)[doc] == Key.NONE
-              && key.fits(old.kind(oldDoc))
-              && isFiled(key, doc)) {
+          if (doubt.ranges().isEmpty() || keys(key)[doc] != Key.NONE || !isFiled(key, doc)) {
+            return;
+          }
+          if (key == Key.EXPIRY && old.expiring.get(oldDoc)) {
+            // It must not leave early, so it goes at the latest time that it can have had.
+            keys(key)[doc] = Math.min(doubt.most(), old.lastExpiry);
+            doubt.docs().add(doc);
+          } else if (key.fits(old.kind(oldDoc)) && (key != Key.EXPIRY || !old.hasDigests())) {
             doubt.docs().add(doc);
           }
         });

@@ -30,7 +30,8 @@ import org.nearwatch.storage.Stored;
  *   the {@link TermPostings}
  *   the {@link CodeColumns}
  *   format  time  docs  first and last position  offset of rows  tables  words  columns  boxes  ids
- *       which docs are subscribes  [which are renewals  [digests  [{@link IndexDoubts}]]]
+ *       which docs are subscribes  [which are renewals  [digests  which expire  the last expiry
+ *       [{@link IndexDoubts}]]]
  *   the length of that last line:4
  * </pre>
  */
@@ -58,6 +59,11 @@ final class IndexSegment extends Run {
   final CodeColumns columns;
   final TermPostings words;
   final IndexDoubts doubts;
+
+  /** From format level 3, the docs in the table of expiries, and its last key. */
+  final BitSet expiring;
+
+  final long lastExpiry;
 
   /** Set before any other thread has the segment. */
   Grafts grafts = Grafts.NONE;
@@ -112,6 +118,8 @@ final class IndexSegment extends Run {
     renewals = footer.hasMore() ? BitSet.valueOf(footer.longs()) : new BitSet();
     hasRenewals = !renewals.isEmpty();
     digests = footer.hasMore() ? new PostDigests(footer.varlong()) : null;
+    expiring = footer.hasMore() ? BitSet.valueOf(footer.longs()) : new BitSet();
+    lastExpiry = footer.hasMore() ? footer.i64() : 0;
     doubts = footer.hasMore() ? IndexDoubts.read(footer) : new IndexDoubts();
     states = States.allLive(size);
   }
@@ -156,6 +164,12 @@ final class IndexSegment extends Run {
         : IntArrays.EMPTY_ARRAY;
   }
 
+  @Override
+  long earliestDoubtedExpiry() {
+    Doubt doubt = doubts.of(Key.EXPIRY);
+    return doubt.docs().intStream().anyMatch(states::mayExpire) ? doubt.least() : Key.NONE;
+  }
+
   /** Whether it has borrowed a record of which its index has lost something. */
   boolean canSettleADoubt() {
     return doubts.docs().anyMatch(doc -> grafts.of(doc) != null);
@@ -191,6 +205,15 @@ final class IndexSegment extends Run {
       handle.close();
       throw e;
     }
+  }
+
+  /** The same, as a checkpoint has it. */
+  static IndexSegment open(Disk disk, Image.Part part) throws IOException {
+    IndexSegment segment = open(disk, part.file());
+    segment.states = States.unpack(part.packedStates());
+    segment.states.renewed.or(part.renewed());
+    segment.grafts = part.grafts();
+    return segment;
   }
 
   @Override

@@ -117,6 +117,11 @@ abstract sealed class Run permits Tail, IndexSegment {
     return IntArrays.EMPTY_ARRAY;
   }
 
+  /** From when a live doc may be due though it is not filed so, or {@link Key#NONE}. */
+  long earliestDoubtedExpiry() {
+    return Key.NONE;
+  }
+
   /** The doc at a position, in whatever state, or -1. */
   abstract int find(long position) throws IOException;
 

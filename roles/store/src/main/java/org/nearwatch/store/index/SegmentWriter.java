@@ -24,6 +24,8 @@ final class SegmentWriter {
   private final ColumnWriter columns = new ColumnWriter();
   private final double[] vector = new double[3];
   private final PostDigests.@Nullable Writer digests;
+  private final BitSet expiring = new BitSet();
+  private long lastExpiry;
   private int docs;
 
   /** Gives a table's entries, with the docs' new numbers. */
@@ -104,7 +106,7 @@ final class SegmentWriter {
     out.next().i32(rows);
     IdFilter ids = new IdFilter(size - subscribes.cardinality());
     for (Key key : Key.ALL) {
-      writeTable(tables.of(key), key == Key.ID ? ids : null, footer);
+      writeTable(key, tables.of(key), ids, footer);
     }
     long digestsStart = digests == null ? 0 : digests.finish(out);
     TermPostings.write(postings, out, footer);
@@ -118,7 +120,8 @@ final class SegmentWriter {
       footer.longs(kinds, kinds.length);
     }
     if (digests != null) {
-      footer.varint(digestsStart);
+      kinds = expiring.toLongArray();
+      footer.varint(digestsStart).longs(kinds, kinds.length).i64(lastExpiry);
     }
     if (doubts.areAny()) {
       doubts.write(footer);
@@ -127,13 +130,16 @@ final class SegmentWriter {
     out.finish();
   }
 
-  private void writeTable(Sorted entries, @Nullable IdFilter filter, WireWriter footer)
+  private void writeTable(Key key, Sorted entries, IdFilter ids, WireWriter footer)
       throws IOException {
     KeyTable.Writer table = new KeyTable.Writer(out);
     while (entries.next()) {
       table.add(entries.key, entries.doc);
-      if (filter != null) {
-        filter.add(entries.key);
+      if (key == Key.ID) {
+        ids.add(entries.key);
+      } else if (key == Key.EXPIRY) {
+        expiring.set(entries.doc);
+        lastExpiry = entries.key;
       }
     }
     table.finish(footer);

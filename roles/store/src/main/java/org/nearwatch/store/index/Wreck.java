@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.storage.Stored;
@@ -111,6 +113,27 @@ public record Wreck(Disk disk, Image image, long position, boolean corrects) {
   public Image.Part grafted(int part, Patch patch) {
     Image.Part old = image.parts().get(part);
     return old.with(patch.borrowedBeside(old.grafts()));
+  }
+
+  /**
+   * Writes a scarred segment anew, with a sound index, if its own is damaged and it may be.
+   * Otherwise it gives null.
+   */
+  public Image.@Nullable Part reindexed(
+      Image.Part part, Scar scar, String name, long salt, long wallMillis, int formatLevel)
+      throws IOException {
+    if (!scar.reachesIndex() || !scar.allowsRewrite(formatLevel)) {
+      return null;
+    }
+    IndexSegment old = IndexSegment.open(disk, part);
+    Rewrite rewrite = new Rewrite(List.of(old), formatLevel, scar);
+    try {
+      rewrite.write(disk, name, salt, wallMillis);
+      return new Image.Part(Objects.requireNonNull(rewrite.segment), rewrite.carried);
+    } finally {
+      rewrite.abandon();
+      old.close();
+    }
   }
 
   /** Whether it can read every live doc at any other position than these. */
