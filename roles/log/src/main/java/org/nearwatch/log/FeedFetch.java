@@ -56,6 +56,7 @@ final class FeedFetch {
   private final ArrayDeque<Lack> lacks = new ArrayDeque<>();
   private @Nullable Fetched fetched;
   private long roundBytes;
+  private long lackingBytes;
 
   /**
    * @param wanted may leave files out of each checkpoint that the source describes
@@ -92,7 +93,12 @@ final class FeedFetch {
             holes.add(Hole.read(in));
           }
           fetched = new Fetched(described, holes);
-          offload(() -> findLacks(described), lacks::addAll);
+          offload(
+              () -> findLacks(described),
+              found -> {
+                lacks.addAll(found);
+                lackingBytes = bytesOf(found);
+              });
         },
         () -> end(null));
   }
@@ -121,7 +127,8 @@ final class FeedFetch {
     }
     LogCheckpoint described = Objects.requireNonNull(fetched).checkpoint();
     boolean endsFile = lacks.isEmpty() || !lacks.getFirst().name().equals(lack.name());
-    long lacking = bytesOf(lacks);
+    lackingBytes -= piece.remaining();
+    long lacking = lackingBytes;
     offload(
         () -> {
           try (DiskFile file = env.disk().open(lack.name())) {

@@ -358,7 +358,7 @@ final class Keeper {
   private void copy() {
     busy = true;
     if (ledger != null && !damaged) {
-      mender.trust(ledger.describe().files());
+      mender.trust(ledger.syncedFiles());
     }
     closeLedger();
     mender.tryOnce(

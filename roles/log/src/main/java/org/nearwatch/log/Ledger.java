@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import java.io.IOException;
 import java.io.SyncFailedException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -187,7 +188,10 @@ final class Ledger {
       throw new MalformedException("its files do not end where its state does");
     }
     for (FrameSegment segment : segments()) {
-      segment.sync();
+      // One that was taken on trust was synced for the checkpoint that vouches for it.
+      if (segment.isChecked()) {
+        segment.sync();
+      }
     }
     disk.syncNames();
     framedPosition = state.position();
@@ -226,12 +230,13 @@ final class Ledger {
   private int assumeOldTicks(List<LogCheckpoint.Listed> files, List<LogCheckpoint.Listed> known)
       throws IOException {
     Set<String> names = known.stream().map(LogCheckpoint.Listed::name).collect(toSet());
+    Set<LogCheckpoint.Listed> unchanged = new HashSet<>(known);
     int taken = 0;
     for (; taken + 1 < files.size(); taken++) {
       LogCheckpoint.Listed next = files.get(taken + 1);
       if (!ticks.owns(next.name())
           || !names.contains(next.name())
-          || !known.contains(files.get(taken))
+          || !unchanged.contains(files.get(taken))
           || !ticks.assume(files.get(taken), next.start())) {
         break;
       }
@@ -284,7 +289,7 @@ final class Ledger {
   }
 
   @Nullable FrameSegment segment(String name) {
-    return segments().stream().filter(each -> each.name().equals(name)).findAny().orElse(null);
+    return (keys.owns(name) ? keys : ticks).named(name);
   }
 
   private List<FrameSegment> segments() {
@@ -323,7 +328,9 @@ final class Ledger {
   /** The blocking work that puts what is queued into the files, without syncing them. */
   Loop.Work<Ledger> writeOut() {
     List<FrameSegment> behind =
-        segments().stream().filter(each -> each.unwrittenBytes() > 0).toList();
+        Stream.concat(ticks.unwritten().stream(), keys.unwritten().stream())
+            .filter(each -> each.unwrittenBytes() > 0)
+            .toList();
     return () -> {
       for (FrameSegment segment : behind) {
         segment.writeOut();
@@ -459,6 +466,12 @@ final class Ledger {
   /** The checkpoint that is on the disk. A new ledger has an empty one, at no entry. */
   Synced lastSynced() {
     return synced;
+  }
+
+  /** Those of its files that are just as that checkpoint lists them. */
+  List<LogCheckpoint.Listed> syncedFiles() {
+    Set<LogCheckpoint.Listed> listed = new HashSet<>(synced.checkpoint().files());
+    return describe().files().stream().filter(listed::contains).toList();
   }
 
   boolean hasUnsyncedRecords() {

@@ -29,7 +29,10 @@ final class LedgerMender {
   private final Settings settings;
   private final List<Address> peers;
 
-  /** The files of the ledger that a copy is to replace, unless any damage has been seen since. */
+  /**
+   * The synced files of the ledger that a copy is to replace, unless any damage has been seen
+   * since.
+   */
   private List<LogCheckpoint.Listed> trusted = List.of();
 
   private boolean ownFlawed;

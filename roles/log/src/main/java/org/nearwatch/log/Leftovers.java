@@ -23,6 +23,9 @@ final class Leftovers {
    */
   static void makeRoom(Disk disk, LogCheckpoint described, long bytes) throws IOException {
     long lacking = bytes - disk.freeBytes();
+    if (lacking <= 0) {
+      return;
+    }
     List<String> ticks = new ArrayList<>();
     List<String> keys = new ArrayList<>();
     for (String name : find(disk, described)) {

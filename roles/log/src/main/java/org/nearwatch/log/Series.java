@@ -2,15 +2,24 @@ package org.nearwatch.log;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
 
-/** Segments that follow each other, growing at the end and trimmed at the start. */
+/**
+ * Segments that follow each other, growing at the end and trimmed at the start. A day of ticks is
+ * thousands of them, so nothing that is done for each tick or each segment may look at them all.
+ */
 final class Series {
   private final Disk disk;
   private final String prefix;
   private final long segmentBytes;
   private final List<FrameSegment> segments = new ArrayList<>();
+
+  /** So many of the first have all their frames in their files, and get no more. */
+  private int written;
 
   Series(Disk disk, String prefix, long segmentBytes) {
     this.disk = disk;
@@ -62,8 +71,31 @@ final class Series {
     return segments.stream().flatMap(segment -> segment.holes().stream()).toList();
   }
 
+  /** The newest segments, among which are all that have frames queued. */
+  List<FrameSegment> unwritten() {
+    while (written < segments.size() - 1 && segments.get(written).unwrittenBytes() == 0) {
+      written++;
+    }
+    return segments.subList(written, segments.size());
+  }
+
   long unwrittenBytes() {
-    return segments.stream().mapToLong(FrameSegment::unwrittenBytes).sum();
+    return unwritten().stream().mapToLong(FrameSegment::unwrittenBytes).sum();
+  }
+
+  @Nullable FrameSegment named(String name) {
+    int index = countWhile(each -> each.name().compareTo(name) < 0);
+    boolean found = index < segments.size() && segments.get(index).name().equals(name);
+    return found ? segments.get(index) : null;
+  }
+
+  /** How many segments pass a test that holds up to some segment, and for none after it. */
+  private int countWhile(Predicate<FrameSegment> test) {
+    return segments.isEmpty()
+        ? 0
+        : -1
+            - Collections.binarySearch(
+                segments, segments.getFirst(), (each, _) -> test.test(each) ? -1 : 1);
   }
 
   /** Adds a frame, with no use of the disk. One that is to be {@code apart} begins a segment. */
@@ -81,11 +113,7 @@ final class Series {
 
   /** The segment of the first frame to end past {@code after}, which must be less than the end. */
   FrameSegment segmentAfter(long after) {
-    int index = segments.size() - 1;
-    while (index > 0 && segments.get(index - 1).end() > after) {
-      index--;
-    }
-    return segments.get(index);
+    return segments.get(Math.min(countWhile(each -> each.end() <= after), segments.size() - 1));
   }
 
   /** Whether the segments after the first are enough to hold {@code keepBytes}. */
@@ -106,6 +134,7 @@ final class Series {
       left -= segments.getFirst().length();
       dropped.add(segments.removeFirst());
     }
+    written = Math.max(0, written - dropped.size());
     return dropped;
   }
 }
