@@ -91,6 +91,7 @@ class KeysIT {
             new Route("GET", "/v1/subscriptions/x/events", "subscribe"),
             new Route("POST", "/v1/subscriptions/x/token", "subscribe"),
             new Route("POST", "/v1/watch", "subscribe"),
+            new Route("GET", "/v1/alerts?part=x", "changes"),
             new Route("GET", "/v1/feed", "operate"),
             new Route("GET", "/v1/cluster", "operate"),
             new Route("GET", "/v1/plan", "operate"),
@@ -104,7 +105,7 @@ class KeysIT {
       assertThat(status(route.method(), route.path(), Cluster.token(otherKeys, "operate")))
           .as("%s, with a stranger's token", route)
           .isEqualTo(401);
-      for (String kind : List.of("post", "subscribe", "operate")) {
+      for (String kind : List.of("post", "subscribe", "changes", "operate")) {
         int status = status(route.method(), route.path(), Cluster.token(keys, kind));
         assertThat(status == 401 || status == 403)
             .as("%s refuses a token to %s", route, kind)
@@ -138,7 +139,7 @@ class KeysIT {
     return Wire.greet(socket, "feed-read");
   }
 
-  private static KeyManager[] identity(Path folder, String name) throws Exception {
+  static KeyManager[] identity(Path folder, String name) throws Exception {
     Certificate certificate;
     try (InputStream pem = Files.newInputStream(folder.resolve(name + ".crt"))) {
       certificate = CertificateFactory.getInstance("X.509").generateCertificate(pem);
