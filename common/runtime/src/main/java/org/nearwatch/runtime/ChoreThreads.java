@@ -8,8 +8,8 @@ import io.netty.util.concurrent.DefaultThreadFactory;
  * meanwhile.
  */
 final class ChoreThreads extends DefaultThreadFactory {
-  ChoreThreads() {
-    super("chore", /* daemon= */ true, Thread.MIN_PRIORITY);
+  ChoreThreads(String name) {
+    super(name, /* daemon= */ true, Thread.MIN_PRIORITY);
   }
 
   @Override

@@ -14,6 +14,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.nearwatch.core.io.Hands;
 import org.nearwatch.core.io.Loop;
@@ -26,6 +27,9 @@ final class EventLoopAdapter implements Loop {
   /** Few, since chores share a core with the loop; but a long one must not hold up all others. */
   private static final int CHORE_THREADS = 3;
 
+  /** Of each haste. Other nodes may share the machine. */
+  private static final int MOST_COMPUTING_THREADS = 6;
+
   /** With three, most of a matcher's step is the part that only its loop can do. */
   private static final int MOST_HANDS = 3;
 
@@ -34,6 +38,8 @@ final class EventLoopAdapter implements Loop {
   private final EventLoop loop;
   private final ExecutorService diskThreads;
   private final ExecutorService choreThreads;
+  private final ExecutorService awaitedThreads;
+  private final ExecutorService spareThreads;
   private final ThreadHands hands;
   private final RandomGenerator random = new SecureRandom();
   private final long originNanos = System.nanoTime();
@@ -45,8 +51,13 @@ final class EventLoopAdapter implements Loop {
     loop = new MultiThreadIoEventLoopGroup(1, threads, NioIoHandler.newFactory()).next();
     diskThreads =
         Executors.newFixedThreadPool(DISK_THREADS, new DefaultThreadFactory("disk", true));
-    choreThreads = Executors.newFixedThreadPool(CHORE_THREADS, new ChoreThreads());
-    hands = new ThreadHands(Math.min(MOST_HANDS, Runtime.getRuntime().availableProcessors()));
+    choreThreads = Executors.newFixedThreadPool(CHORE_THREADS, new ChoreThreads("chore"));
+    int cores = Runtime.getRuntime().availableProcessors();
+    int computers = Math.min(MOST_COMPUTING_THREADS, cores);
+    awaitedThreads =
+        Executors.newFixedThreadPool(computers, new DefaultThreadFactory("compute", true));
+    spareThreads = Executors.newFixedThreadPool(computers, new ChoreThreads("spare"));
+    hands = new ThreadHands(Math.min(MOST_HANDS, cores));
   }
 
   /** On a loop that someone else will close, with the node's own threads for slow work. */
@@ -55,6 +66,8 @@ final class EventLoopAdapter implements Loop {
     fatal = node.fatal;
     diskThreads = node.diskThreads;
     choreThreads = node.choreThreads;
+    awaitedThreads = node.awaitedThreads;
+    spareThreads = node.spareThreads;
     hands = node.hands;
   }
 
@@ -121,6 +134,11 @@ final class EventLoopAdapter implements Loop {
     runOn(choreThreads, work, done, failed);
   }
 
+  @Override
+  public <T> void compute(Haste haste, Supplier<T> work, Consumer<T> done) {
+    runOn(haste == Haste.SPARE ? spareThreads : awaitedThreads, work::get, done, this::fail);
+  }
+
   private <T> void runOn(
       ExecutorService threads, Work<T> work, Consumer<T> done, Consumer<IOException> failed) {
     threads.execute(
@@ -139,6 +157,8 @@ final class EventLoopAdapter implements Loop {
     loop.parent().shutdownGracefully(0, 1000, MILLISECONDS).syncUninterruptibly();
     diskThreads.close();
     choreThreads.close();
+    awaitedThreads.close();
+    spareThreads.close();
     hands.close();
   }
 

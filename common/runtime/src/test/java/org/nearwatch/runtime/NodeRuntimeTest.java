@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -66,6 +67,27 @@ class NodeRuntimeTest {
     assertThat(heard.take()).isGreaterThanOrEqualTo(Math.min(19, niceness() + 1));
     loop.offload(NodeRuntimeTest::niceness, heard::add, fatal::add);
     assertThat(heard.take()).isEqualTo(niceness());
+  }
+
+  @Test
+  void spareWorkHoldsUpNeitherTheDiskNorWorkThatIsAwaited() throws Exception {
+    Loop loop = runtime(null).start(Env::loop);
+    BlockingQueue<String> heard = new LinkedBlockingQueue<>();
+    var released = new CompletableFuture<String>();
+    try {
+      for (int n = 0; n < 100; n++) {
+        loop.compute(Loop.Haste.SPARE, released::join, _ -> {});
+      }
+      loop.compute(Loop.Haste.AWAITED, () -> "computed", heard::add);
+      assertThat(heard.poll(60, SECONDS)).isEqualTo("computed");
+      for (int n = 0; n < 100; n++) {
+        loop.compute(Loop.Haste.AWAITED, released::join, _ -> {});
+      }
+      loop.offload(() -> "written", heard::add, fatal::add);
+      assertThat(heard.poll(60, SECONDS)).isEqualTo("written");
+    } finally {
+      released.complete("");
+    }
   }
 
   @Test

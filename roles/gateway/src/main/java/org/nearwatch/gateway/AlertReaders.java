@@ -33,13 +33,17 @@ public final class AlertReaders {
 
   void review(Plan plan, Roster roster, long end) {
     long leaptTo = plan.losses().leaptTo();
-    long kept = roster.trimmedPosition().orElse(oldest);
+    long kept = roster.trimmedByMostOf(plan.withRole(Role.LOG).size()).orElse(oldest);
     trimmed = kept > leaptTo ? kept : 0;
     oldest = Math.max(kept, leaptTo);
     feedEnd = end;
   }
 
-  /** The least position after which alerts could lately be read. Safe on any thread. */
+  /**
+   * The least position after which the feed could lately be read. Only this tells that any is gone,
+   * since a reader that one log node has refused may have found the others merely slow. Safe on any
+   * thread.
+   */
   public long oldest() {
     return oldest;
   }

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
@@ -20,12 +22,18 @@ final class FeedPages {
   /** A page is held whole in the heap, so it ends here whatever its limit. */
   private static final int PAGE_BYTES = 2 << 20;
 
+  /** Soon after a roster would have told that the feed is gone. */
+  private static final long RETRY_MILLIS = 100;
+
   private final Env env;
   private final List<Address> sources;
   private final FeedWriter writer;
+  private final LongSupplier oldest;
   private int open;
 
-  FeedPages(Env env, List<Address> logs, FeedWriter writer) {
+  /** {@code oldest} is the position through which no log node is known to have the feed. */
+  FeedPages(Env env, List<Address> logs, FeedWriter writer, LongSupplier oldest) {
+    this.oldest = oldest;
     this.env = env;
     this.sources = new ArrayList<>(logs);
     this.writer = writer;
@@ -54,8 +62,9 @@ final class FeedPages {
     private final Consumer<List<Tick>> done;
     private final Consumer<Problem> failed;
     private final List<Tick> ticks = new ArrayList<>();
-    private final FeedReader reader;
     private final Loop.Timer deadline;
+    private FeedReader reader;
+    private Loop.@Nullable Timer retry;
     private long wanted;
     private long bytes;
 
@@ -95,7 +104,14 @@ final class FeedPages {
     }
 
     @Override
-    public void onTrimmed(long oldestPosition) {
+    public void onTrimmed(long saidByOne) {
+      long oldestPosition = oldest.getAsLong();
+      if (after >= oldestPosition && ticks.isEmpty()) {
+        retry =
+            env.loop()
+                .schedule(RETRY_MILLIS, () -> reader = new FeedReader(env, sources, after, this));
+        return;
+      }
       cutShort(
           new Problem(
               410,
@@ -124,6 +140,9 @@ final class FeedPages {
       open--;
       reader.close();
       deadline.cancel();
+      if (retry != null) {
+        retry.cancel();
+      }
     }
   }
 }

@@ -155,7 +155,7 @@ public final class GatewayNode implements Node {
             plans::plan,
             writer::mayBeAbandoned);
     plans.relayWhile(roster::isCutOff);
-    pages = new FeedPages(env, cluster.logAddresses(), writer);
+    pages = new FeedPages(env, cluster.logAddresses(), writer, alertReaders::oldest);
     defaultReads = new WaitingReads(loop);
     freshness = new Freshness(loop, this::proofBarrier, this::served);
     changer = new PlanChanger(loop, plans, writer);
@@ -382,7 +382,9 @@ public final class GatewayNode implements Node {
    */
   public Streamer addStreamer(Env env, int threads) {
     Trunks.Berth channels = trunks.lendTo(env);
-    var alerts = new AlertClient(env, alertReaders.streams, Runtime.getRuntime().maxMemory());
+    var alerts =
+        new AlertClient(
+            env, alertReaders.streams, alertReaders::oldest, Runtime.getRuntime().maxMemory());
     Streamer streamer =
         new Streamer(
             env.loop(),

@@ -73,6 +73,11 @@ final class AlertKeeper {
     status.figure("alert_passes", server.passes());
     if (indexes.values().stream().allMatch(each -> each.isLoaded)) {
       status.figure(Signal.ROOM_LEFT_BYTES, roomBytes - bytes);
+    } else if (indexes.values().stream().anyMatch(each -> each.hasMetDamage)) {
+      status.trouble(
+          Trouble.Harm.AT_RISK,
+          "it cannot read a search that alerts, and gives none of that shard's alerts until the"
+              + " search is mended or unsubscribed");
     } else {
       status.trouble(Trouble.Harm.PASSING, "it is still reading the searches that alert");
     }
@@ -89,6 +94,7 @@ final class AlertKeeper {
 
     private long loadedThrough;
     private boolean isLoaded;
+    private boolean hasMetDamage;
 
     Indexed(ShardCopy copy, Contents contents) {
       this.copy = copy;
@@ -129,6 +135,7 @@ final class AlertKeeper {
                             bytes[0] += each.record().length;
                             return bytes[0] < PAGE_BYTES;
                           }));
+      hasMetDamage = !wasRead;
       review();
       if (!isLoaded) {
         loop.schedule(wasRead ? 0 : RETRY_MILLIS, this::load);

@@ -40,7 +40,8 @@ class DamagedSearchesTest {
           1, Rig.SETTINGS.with(Setting.ALERT_RETENTION_SECONDS, RETENTION_SECONDS), _ -> {}, "a");
   private final SortedMap<Long, SubscriptionKey> searches = new TreeMap<>();
   private final Env gateway = rig.world.node(new Address("gateway", 1)).boot();
-  private final AlertClient client = new AlertClient(gateway, new AtomicInteger(), 1 << 30);
+  private final AlertClient client =
+      new AlertClient(gateway, new AtomicInteger(), () -> 0, 1 << 30);
 
   DamagedSearchesTest() {
     rig.awaitWhole();
@@ -81,6 +82,7 @@ class DamagedSearchesTest {
     long lost = damageOneSearch();
     Reader reader = postAndRead();
     assertThat(reader.progress).isLessThan(reader.post);
+    rig.awaitProblem("it cannot read a search that alerts");
 
     unsubscribe(List.of(lost));
 
@@ -104,6 +106,23 @@ class DamagedSearchesTest {
 
     unsubscribe(List.of(lost));
     rig.await("the progress", () -> reader.progress >= reader.post);
+  }
+
+  @Test
+  void aNodeThatHoldsItCanBeDrained() {
+    long lost = damageOneSearch();
+    rig.join("s1", "b");
+    rig.awaitWhole();
+    rig.join("s2", "a");
+
+    rig.drain("s0");
+
+    rig.await("the drain", () -> rig.drainObstacles("s0").isEmpty());
+    rig.machine("s0").kill();
+    Reader reader = postAndRead();
+    unsubscribe(List.of(lost));
+    rig.await("the progress", () -> reader.progress >= reader.post);
+    assertThat(reader.alerted).containsExactlyInAnyOrderElementsOf(searches.keySet());
   }
 
   /** From the records, through the rows and the tables, to the last line. */

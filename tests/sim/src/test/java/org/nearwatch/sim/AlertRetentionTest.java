@@ -3,6 +3,7 @@ package org.nearwatch.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.nearwatch.sim.AlertRun.RETENTION_SECONDS;
 
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.cluster.NodeSpec;
@@ -61,6 +62,41 @@ class AlertRetentionTest {
     assertThat(warnings(simulation))
         .anyMatch(warning -> warning.contains("alert_retention_seconds"));
     simulation.calm();
+  }
+
+  @Test
+  void aReaderIsNotToldOfAGapThatOnlyOneLogNodeHas() {
+    long reserve = 1 << 20;
+    var run = new AlertRun(1, settings -> settings.with(Setting.DISK_RESERVE_BYTES, reserve));
+    Simulation simulation = run.simulation;
+    simulation.calm();
+    simulation.world.runFor(20_000);
+    List<NodeSpec> logs = simulation.cluster.all(Role.LOG);
+    SimDisk disk = simulation.cluster.machine(logs.getFirst()).disk();
+    disk.setCapacityBytes(disk.usedBytes() + 3 * reserve);
+    simulation.world.runFor(8000);
+    run.settle();
+    long trimmed = oldestPositions(simulation).getFirst();
+    long kept = Collections.max(oldestPositions(simulation).subList(1, logs.size()));
+    assertThat(kept).isLessThan(trimmed);
+    for (NodeSpec store : simulation.cluster.all(Role.STORE)) {
+      simulation.cluster.machine(store).kill();
+      simulation.cluster.start(store);
+    }
+    simulation.calm();
+    run.settle();
+    long gone = simulation.trace.counts().getOrDefault("alerts: gone", 0L);
+
+    List<NodeSpec> others = logs.subList(1, logs.size());
+    others.forEach(log -> simulation.cluster.machine(log).setPaused(true));
+    run.readers.getFirst().goBackTo(kept);
+    simulation.world.runFor(6000);
+    others.forEach(log -> simulation.cluster.machine(log).setPaused(false));
+
+    simulation.calm();
+    run.settle();
+    run.requireFresh();
+    assertThat(simulation.trace.counts().getOrDefault("alerts: gone", 0L)).isEqualTo(gone);
   }
 
   @Test

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import org.nearwatch.changes.protocol.Part;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Plan;
@@ -30,6 +31,7 @@ public final class AlertClient {
 
   private final Env env;
   private final AtomicInteger allStreams;
+  private final LongSupplier oldest;
   private final int mostStreams;
   private final List<AlertStream> streams = new ArrayList<>();
   private LongPredicate rest = _ -> false;
@@ -37,8 +39,12 @@ public final class AlertClient {
   private long feedEnd;
   private volatile Outlook outlook = Outlook.IDLE;
 
-  /** {@code allStreams} counts those of all the gateway's threads, which share part of its heap. */
-  public AlertClient(Env env, AtomicInteger allStreams, long heapBytes) {
+  /**
+   * @param allStreams counts those of all the gateway's threads, which share part of its heap
+   * @param oldest the position through which no log node is known to have the feed
+   */
+  public AlertClient(Env env, AtomicInteger allStreams, LongSupplier oldest, long heapBytes) {
+    this.oldest = oldest;
     this.env = env;
     this.allStreams = allStreams;
     mostStreams = Math.clamp(heapBytes / HEAP_PART / STREAM_BYTES, 1, Integer.MAX_VALUE);
@@ -93,6 +99,10 @@ public final class AlertClient {
 
   Plan plan() {
     return plan;
+  }
+
+  long oldest() {
+    return oldest.getAsLong();
   }
 
   long feedEnd() {

@@ -124,7 +124,8 @@ final class AlertLine implements LinkHandler {
   public void onMessage(Link from, WireReader in) {
     int bytes = in.remaining();
     if (in.oneOf(AlertProtocol.Kind.values()) == AlertProtocol.Kind.GONE) {
-      stream.gone(in.varlong());
+      close();
+      stream.endIfTrimmedPast(complete());
       return;
     }
     List<AlertFrame.Event> events = new ArrayList<>();

@@ -127,7 +127,15 @@ public final class AlertStream {
     sink.progress(known, () -> unreadProgress--);
   }
 
-  void gone(long oldest) {
+  /** A copy could not get the feed after a position. Unless that is gone, its line asks again. */
+  void endIfTrimmedPast(long position) {
+    long oldest = client.oldest();
+    if (position < oldest) {
+      gone(oldest);
+    }
+  }
+
+  private void gone(long oldest) {
     close();
     sink.gone(oldest);
   }

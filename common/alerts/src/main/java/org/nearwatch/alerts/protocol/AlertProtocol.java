@@ -13,7 +13,7 @@ import org.nearwatch.core.wire.WireWriter;
  * <pre>
  *   gateway     first an {@link Order}, and then credits: so many more bytes of frames may come
  *   store node  FRAME  an {@link AlertFrame}. The first says that the feed goes on from the place
- *               GONE   the position after which the feed begins
+ *               GONE   a log node has trimmed what follows the place, and no other has served it
  * </pre>
  */
 public final class AlertProtocol {

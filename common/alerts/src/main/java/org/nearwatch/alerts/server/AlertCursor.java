@@ -45,8 +45,8 @@ final class AlertCursor {
     return frame != null;
   }
 
-  void sayGone(long oldest) {
-    link.send(new WireWriter().u8(AlertProtocol.Kind.GONE.ordinal()).varint(oldest));
+  void sayGone() {
+    link.send(new WireWriter().u8(AlertProtocol.Kind.GONE.ordinal()));
     close();
   }
 

@@ -1,6 +1,5 @@
 package org.nearwatch.alerts.server;
 
-import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,7 +56,7 @@ final class AlertPass implements FeedReader.Listener {
   private int ticksBytes;
   private int framesBytes;
   private boolean hasHeard;
-  private long oldest = -1;
+  private boolean isTrimmed;
 
   /** {@code moved} runs whenever it has something new to say. */
   AlertPass(Env env, List<Address> logs, AlertIndex index, AlertPlace after, Runnable moved) {
@@ -84,9 +83,9 @@ final class AlertPass implements FeedReader.Listener {
     return hasHeard;
   }
 
-  /** Where the feed begins, if it does not go on from this one's end; otherwise -1. */
-  long oldest() {
-    return steps.isEmpty() && ticks.isEmpty() ? oldest : -1;
+  /** Whether it could not get the feed that follows its end. */
+  boolean isCutOff() {
+    return isTrimmed && steps.isEmpty() && ticks.isEmpty();
   }
 
   /** The frame that goes on from a place which it covers, or null at its end. */
@@ -95,10 +94,18 @@ final class AlertPass implements FeedReader.Listener {
     return next == null ? null : next.getValue();
   }
 
-  /** Works on the next frames if it can. The index has been told of the feed through a position. */
-  void advance(long indexed) {
+  /**
+   * Works on the next frames if it can.
+   *
+   * @param indexed the index has been told of the feed through here
+   * @param lately work on what precedes this gives way to results and to live readers
+   */
+  void advance(long indexed, long lately) {
     while (steps.size() < MOST_STEPS && hasTickBy(indexed)) {
-      var step = new Step(new AlertFinder(index, handedOut));
+      var step =
+          new Step(
+              new AlertFinder(index, handedOut),
+              handedOut.complete() < lately ? Loop.Haste.SPARE : Loop.Haste.AWAITED);
       for (int enough = ticksBytes - STEP_BYTES; ticksBytes > enough && hasTickBy(indexed); ) {
         Tick tick = ticks.remove();
         ticksBytes -= tick.length();
@@ -120,11 +127,13 @@ final class AlertPass implements FeedReader.Listener {
   /** Some ticks, on their way through the index. Its frames wait for those of the steps before. */
   private final class Step {
     final AlertFinder finder;
+    final Loop.Haste haste;
     final List<AlertFrame> found = new ArrayList<>();
     int foundBytes;
     boolean isWorking;
 
-    Step(AlertFinder finder) {
+    Step(AlertFinder finder, Loop.Haste haste) {
+      this.haste = haste;
       this.finder = finder;
     }
 
@@ -135,16 +144,14 @@ final class AlertPass implements FeedReader.Listener {
     void work() {
       if (!isWorking && !finder.isDone() && foundBytes < FRAMES_BYTES / (MOST_STEPS + 1)) {
         isWorking = true;
-        loop.offload(
+        loop.compute(
+            haste,
             finder::next,
             frame -> {
               isWorking = false;
               found.add(frame);
               foundBytes += frame.bytes();
               gather();
-            },
-            cause -> {
-              throw new UncheckedIOException(cause);
             });
       }
     }
@@ -195,7 +202,7 @@ final class AlertPass implements FeedReader.Listener {
 
   @Override
   public void onTrimmed(long oldestPosition) {
-    oldest = oldestPosition;
+    isTrimmed = true;
     moved.run();
   }
 

@@ -1,6 +1,5 @@
 package org.nearwatch.alerts.server;
 
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -11,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.alerts.index.AlertIndex;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
+import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.wire.WireWriter;
 
 /**
@@ -21,6 +21,9 @@ import org.nearwatch.core.wire.WireWriter;
 public final class ShardAlerts {
   /** A pass ends when nobody has used it for so long. It may be ended for another at this age. */
   private static final long PASS_MILLIS = 1000;
+
+  /** A pass that is two of these behind has no live reader, since those are promised 2 s. */
+  private static final long MARK_MILLIS = 1000;
 
   private static final Comparator<AlertPass> BY_END = Comparator.comparing(AlertPass::end);
 
@@ -37,6 +40,12 @@ public final class ShardAlerts {
   private final SequencedSet<AlertCursor> cursors = new LinkedHashSet<>();
 
   private long position;
+
+  /** Where the index stood one to two seconds ago, and up to one. */
+  private long lately;
+
+  private long marked;
+  private long markedAtMillis = Long.MIN_VALUE / 2;
   private boolean serves;
   private boolean isSettling;
 
@@ -62,8 +71,13 @@ public final class ShardAlerts {
     if (!serves) {
       close();
     }
-    serveAll();
     long now = env.loop().nowMillis();
+    if (now - markedAtMillis >= MARK_MILLIS) {
+      lately = marked;
+      marked = indexed;
+      markedAtMillis = now;
+    }
+    serveAll();
     passes.stream()
         .filter(pass -> now - pass.usedAtMillis > PASS_MILLIS)
         .toList()
@@ -75,15 +89,13 @@ public final class ShardAlerts {
     if (!isSettling && index.unsettled() > 0) {
       isSettling = true;
       env.loop()
-          .offload(
+          .compute(
+              Loop.Haste.AWAITED,
               () -> {
                 index.settle();
                 return index;
               },
-              _ -> isSettling = false,
-              cause -> {
-                throw new UncheckedIOException(cause);
-              });
+              _ -> isSettling = false);
     }
   }
 
@@ -119,11 +131,12 @@ public final class ShardAlerts {
       pass.usedAtMillis = env.loop().nowMillis();
       if (cursor.takeFrom(pass, scratch)) {
         continue;
-      } else if (pass.oldest() < 0) {
-        pass.advance(position);
+      } else if (!pass.isCutOff()) {
+        pass.advance(position, lately);
       } else {
-        cursor.sayGone(pass.oldest());
+        cursor.sayGone();
         remove(cursor);
+        end(pass);
       }
       return;
     }

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.wire.MalformedException;
@@ -60,12 +61,25 @@ public record Roster(SortedMap<String, Sighting> sightings, Clocks clocks) {
     return least(Signal.FEED_TRIMMED_POSITION);
   }
 
+  /**
+   * The same, unless most of so many log nodes cannot say. One with a short disk may have trimmed
+   * what the others keep.
+   */
+  public OptionalLong trimmedByMostOf(int logs) {
+    return 2 * saidByReady(Signal.FEED_TRIMMED_POSITION).count() > logs
+        ? trimmedPosition()
+        : OptionalLong.empty();
+  }
+
   private OptionalLong least(Signal figure) {
+    return saidByReady(figure).min();
+  }
+
+  private LongStream saidByReady(Signal figure) {
     return sightings.values().stream()
         .filter(each -> each.up() && each.status().ready())
         .filter(each -> each.status().says(figure))
-        .mapToLong(each -> (long) each.status().get(figure))
-        .min();
+        .mapToLong(each -> (long) each.status().get(figure));
   }
 
   public boolean isUp(String name) {

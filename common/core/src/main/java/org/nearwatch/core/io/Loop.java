@@ -1,8 +1,10 @@
 package org.nearwatch.core.io;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -18,6 +20,14 @@ public interface Loop extends Executor {
   /** Blocking work for {@link #offload}. It must touch no state that the loop changes. */
   interface Work<T> {
     T call() throws IOException;
+  }
+
+  /** Which threads {@link #compute}. */
+  enum Haste {
+    /** A client waits for it, and is on time so far. */
+    AWAITED,
+    /** It gives way to the loop, and to all that is awaited. */
+    SPARE
   }
 
   /** A clock that never goes back. Only differences mean anything. */
@@ -60,5 +70,18 @@ public interface Loop extends Executor {
   /** Like {@link #offload}, for work that no client waits for: on one core, the loop goes first. */
   default <T> void offloadChore(Work<T> work, Consumer<T> done, Consumer<IOException> failed) {
     offload(work, done, failed);
+  }
+
+  /**
+   * Like {@link #offload}, for work that only takes the processor. However much of it waits, it
+   * keeps no work for the disk waiting.
+   */
+  default <T> void compute(Haste haste, Supplier<T> work, Consumer<T> done) {
+    offload(
+        work::get,
+        done,
+        cause -> {
+          throw new UncheckedIOException(cause);
+        });
   }
 }
