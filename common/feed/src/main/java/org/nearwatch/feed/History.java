@@ -24,6 +24,11 @@ public record History(Runs runs, List<Losses.Gap> gaps, long end) {
 
   /** Whether the feed has leapt since a position, so that all who were there have started over. */
   public boolean hasLeaptPast(long position) {
-    return !gaps.isEmpty() && gaps.getLast().before() > position;
+    return !gaps.isEmpty() && leaptTo() > position;
+  }
+
+  /** Where the latest leap landed, or 0. */
+  public long leaptTo() {
+    return gaps.isEmpty() ? 0 : gaps.getLast().before();
   }
 }

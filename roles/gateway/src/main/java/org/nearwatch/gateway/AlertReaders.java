@@ -23,9 +23,14 @@ public final class AlertReaders {
 
   final AtomicInteger streams = new AtomicInteger();
   private final List<AlertClient> clients = new ArrayList<>();
+  private final HistoryGuard history;
   private long trimmed;
   private long feedEnd;
   private volatile long oldest;
+
+  AlertReaders(HistoryGuard history) {
+    this.history = history;
+  }
 
   void add(AlertClient client) {
     clients.add(client);
@@ -45,7 +50,8 @@ public final class AlertReaders {
    * thread.
    */
   public long oldest() {
-    return oldest;
+    // The history tells of a leap, and refuses readers for it, before the plan does.
+    return Math.max(oldest, history.leaptTo());
   }
 
   static Optional<String> warning(Plan plan, Roster roster) {

@@ -94,7 +94,7 @@ public final class GatewayNode implements Node {
   private final EventTimes eventTimes = new EventTimes();
   private final PlanFollower plans;
   private final AtomicInteger changeStreams = new AtomicInteger();
-  private final AlertReaders alertReaders = new AlertReaders();
+  private final AlertReaders alertReaders;
   private final RosterClient roster;
   private final FeedPages pages;
   private final PlanChanger changer;
@@ -134,6 +134,7 @@ public final class GatewayNode implements Node {
     int listed = cluster.withRole(Role.GATEWAY).indexOf(self);
     writer = new FeedWriter(env, cluster.logAddresses());
     history = new HistoryGuard(loop, writer, this::dropResults);
+    alertReaders = new AlertReaders(history);
     this.limits = limits;
     seat = listed >= 0 ? listed : loop.random().nextInt(1 << 16);
     trunks = new Trunks(env);

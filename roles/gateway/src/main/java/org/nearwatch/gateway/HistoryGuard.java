@@ -94,6 +94,10 @@ public final class HistoryGuard implements Seal.Origins {
     return last.run();
   }
 
+  long leaptTo() {
+    return history.leaptTo();
+  }
+
   Runs runs() {
     return history.runs();
   }
