@@ -33,7 +33,7 @@ import picocli.CommandLine.Spec;
     sortOptions = false,
     abbreviateSynopsis = true,
     defaultValueProvider = ShapeDefaults.class,
-    subcommands = MergeCommand.class,
+    subcommands = {MergeCommand.class, AlertsCommand.class},
     description = {
       "Drive a seeded workload through the API, check the answers against brute force, and"
           + " print freshness, balance and CPU time.",
@@ -125,8 +125,6 @@ public final class BenchCommand implements Callable<Integer> {
     Report report;
     var cluster = new LocalCluster(local);
     try (cluster) {
-      out.println(
-          "starting a cluster in " + cluster.directory() + "; a failed run leaves its logs there");
       report = perform(cluster.awaitGateways(out), tidewell, Share.WHOLE, out);
     }
     int exitCode = output.conclude(List.of(report), out);

@@ -35,7 +35,7 @@ final class LocalCluster implements AutoCloseable {
 
     @Option(
         names = "--stores",
-        description = "Its store nodes (3 for market and catalogue, or else none).")
+        description = "Its store nodes (3 or 4 for the shapes with a store, or else none).")
     int stores;
 
     @Option(names = "--port", description = "Its first port (as for up).")
@@ -88,6 +88,7 @@ final class LocalCluster implements AutoCloseable {
 
   /** Waits until the cluster is ready, passing on what it prints, and returns its gateways. */
   List<URI> awaitGateways(PrintWriter out) throws IOException {
+    out.println("starting a cluster in " + directory + "; a failed run leaves its logs there");
     BufferedReader lines = process.inputReader();
     String line;
     do {

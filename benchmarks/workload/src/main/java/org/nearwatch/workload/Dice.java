@@ -17,7 +17,9 @@ final class Dice {
     PHRASE(8),
     DEALER(9),
     ATTRIBUTES(10),
-    FILTER(11);
+    FILTER(11),
+    SAVED_SEARCH(12),
+    CATEGORY(13);
 
     private final int salt;
 

@@ -33,6 +33,8 @@ public final class Violations {
     COMPLETES,
     /** With no fault, every change is shown in the promised time. */
     FRESH,
+    /** No alert is missed, false or repeated. */
+    ALERTS,
     /** A post whose time is up leaves. */
     EXPIRES,
     /** A healthy cluster refuses nothing and closes no stream. */

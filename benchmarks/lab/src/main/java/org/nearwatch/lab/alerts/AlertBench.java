@@ -1,14 +1,17 @@
 package org.nearwatch.lab.alerts;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import org.nearwatch.alerts.index.AlertFinder;
 import org.nearwatch.alerts.index.AlertIndex;
 import org.nearwatch.alerts.protocol.AlertFrame;
 import org.nearwatch.alerts.protocol.AlertPlace;
+import org.nearwatch.bench.alerts.Matching;
 import org.nearwatch.changes.protocol.Part;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
@@ -16,12 +19,17 @@ import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.gateway.Keeping;
+import org.nearwatch.gateway.Seal;
 import org.nearwatch.gateway.json.AlertEvents;
 import org.nearwatch.gateway.json.JsonOut;
+import org.nearwatch.gateway.json.Op;
+import org.nearwatch.gateway.json.WriteParser;
 import org.nearwatch.lab.CpuClock;
-import org.nearwatch.lab.alerts.AlertTraffic.Item;
-import org.nearwatch.lab.alerts.AlertTraffic.Search;
-import org.nearwatch.workload.Tidewell;
+import org.nearwatch.workload.AlertLoad;
+import org.nearwatch.workload.AlertOptions;
+import org.nearwatch.workload.Offer;
+import org.nearwatch.workload.SavedSearch;
 import org.nearwatch.workload.WorkloadOptions;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,9 +37,9 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** {@code nearwatch bench alerts}. A third of its posts are edits of a price. */
+/** {@code nearwatch bench alert-index}, on the searches and the puts of an {@link AlertLoad}. */
 @Command(
-    name = "alerts",
+    name = "alert-index",
     description = "Time one shard's alerts on one core, from ticks to events.")
 public final class AlertBench implements Callable<Integer> {
   private static final int TICK_POSTS = 500;
@@ -41,27 +49,30 @@ public final class AlertBench implements Callable<Integer> {
   private static final int CHECKED_POSTS = 30;
 
   @Spec CommandSpec spec;
-  @Mixin WorkloadOptions workload = new WorkloadOptions();
+  @Mixin AlertOptions sizes = new AlertOptions();
 
-  @Option(
-      names = "--radius",
-      description = "The searches' middle radius, in metres (${DEFAULT-VALUE}).")
-  double meters = 2000;
+  @Option(names = "--shards", description = "It has one of so many shards (${DEFAULT-VALUE}).")
+  int shards = 4;
 
   @Option(names = "--rounds", description = "Rounds of 50,000 posts (${DEFAULT-VALUE}).")
   int rounds = 6;
 
   private final AlertIndex index = new AlertIndex();
-  private final List<Search> searches = new ArrayList<>();
+  private final List<Matching> searches = new ArrayList<>();
+  private final Seal seal = new Seal(new byte[32]);
+  private final WriteParser parser =
+      new WriteParser(new SplittableRandom(1), () -> seal, () -> Keeping.STORE);
   private long position;
   private long posts;
 
   @Override
   public Integer call() {
-    var traffic = new AlertTraffic(new Tidewell(workload), meters);
-    for (long number = 0; number < workload.subscriptions; number++) {
-      searches.add(traffic.search(number));
-      index.add(++position, traffic.record(searches.getLast()));
+    WorkloadOptions.require("--shards", shards, 1, 255);
+    var load = new AlertLoad(sizes, 0, (double) rounds * ROUND_TICKS * TICK_POSTS / sizes.putRate);
+    for (long number = 0; number < sizes.searches; number += shards) {
+      SavedSearch search = load.search(number, 0);
+      searches.add(new Matching(search));
+      index.add(++position, parse(Op.SUBSCRIBE, search.fields()));
     }
     long began = CpuClock.nanos();
     index.settle();
@@ -71,9 +82,18 @@ public final class AlertBench implements Callable<Integer> {
             index.size(), (CpuClock.nanos() - began) / 1e9, index.bytes() / index.size())
         .flush();
     for (int round = 0; round < rounds; round++) {
-      new Round(traffic).run();
+      new Round(load).run();
     }
     return 0;
+  }
+
+  private byte[] record(Offer offer) {
+    return parse(Op.POST, "\"id\":\"p" + offer.post().number() + "\"," + offer.fields());
+  }
+
+  private byte[] parse(Op op, String fields) {
+    byte[] json = ("{" + fields + "}").getBytes(UTF_8);
+    return parser.parse(op, json, 0, json.length).write().record();
   }
 
   private PrintWriter out() {
@@ -81,14 +101,14 @@ public final class AlertBench implements Callable<Integer> {
   }
 
   private final class Round {
-    private final AlertTraffic traffic;
+    private final AlertLoad load;
     private final AlertPlace start = AlertPlace.after(position);
     private final AlertFinder finder = new AlertFinder(index, start);
     private long checkedThrough;
     private long owed;
 
-    Round(AlertTraffic traffic) {
-      this.traffic = traffic;
+    Round(AlertLoad load) {
+      this.load = load;
       for (int tick = 0; tick < ROUND_TICKS; tick++) {
         WireWriter out = new WireWriter();
         long before = position;
@@ -100,25 +120,19 @@ public final class AlertBench implements Callable<Integer> {
     }
 
     private void put(WireWriter out, boolean isChecked) {
-      Item item = traffic.item(posts);
-      Item old = posts++ % 3 == 0 ? traffic.repriced(item) : null;
+      Offer item = load.offer(posts++);
+      Offer old = item.post().number() == item.number() ? null : load.offer(item.post().number());
       if (old == null) {
-        out.bytes(traffic.record(item));
+        out.bytes(record(item));
       } else {
-        out.bytes(Removal.replaced(1, traffic.record(old)))
-            .bytes(PostFacts.replacing(traffic.record(item)));
+        out.bytes(Removal.replaced(1, record(old))).bytes(PostFacts.replacing(record(item)));
       }
       out.bytes(Records.note());
       position += old == null ? 2 : 3;
       if (isChecked) {
-        owed += searches.stream().filter(search -> callsFor(search, item, old)).count();
+        owed += searches.stream().filter(search -> search.causeFor(item, old) != null).count();
         checkedThrough = position;
       }
-    }
-
-    private static boolean callsFor(Search search, Item item, @Nullable Item old) {
-      return search.matches(item)
-          && (old == null || !search.matches(old) || (search.drop() && item.price() < old.price()));
     }
 
     void run() {
@@ -136,7 +150,7 @@ public final class AlertBench implements Callable<Integer> {
         long sent = CpuClock.nanos();
         List<AlertFrame.Event> events = new ArrayList<>();
         var _ = AlertFrame.read(new WireReader(message.array(), 1, message.size() - 1), events);
-        renderer.render(json.clear(), events, traffic.seal);
+        renderer.render(json.clear(), events, seal);
         nanos[0] += found - began;
         nanos[1] += sent - found;
         nanos[2] += CpuClock.nanos() - sent;
