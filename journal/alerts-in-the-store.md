@@ -19,8 +19,8 @@ the others have arguments and no numbers.
 | A role of its own | Its own heap and cores | One more kind of process, which would follow the whole feed and load from the store anyway |
 | **In the store nodes, by shard** | They have every subscribe and follow the whole feed. Shards never split, a hash balances them, and each has other copies. One hop fewer than a result | Every post meets every shard's index, so the cost of a post grows with `store_shards`. A post's body is sent once for each shard in which it alerts. The index takes the store's heap |
 
-So routers, the planner and its cost model know nothing of alerts. Admission counts only the index's heap. It does not count
-the alerts themselves: slowing writers for a reader's sake would delay results, and the feed already holds a day for
+So routers, the planner and its cost model know nothing of alerts. Admission counts the index's heap, and
+[a new search's output](alert-output.md). Posts are never held for their alerts: slowing writers for a reader's sake would delay results, and the feed already holds a day for
 readers that are behind.
 
 ## Smaller choices

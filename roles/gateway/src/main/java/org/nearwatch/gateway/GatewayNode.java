@@ -95,6 +95,7 @@ public final class GatewayNode implements Node {
   private final PlanFollower plans;
   private final AtomicInteger changeStreams = new AtomicInteger();
   private final AlertReaders alertReaders;
+  private final AlertOutputGate alertOutput;
   private final RosterClient roster;
   private final FeedPages pages;
   private final PlanChanger changer;
@@ -135,6 +136,7 @@ public final class GatewayNode implements Node {
     writer = new FeedWriter(env, cluster.logAddresses());
     history = new HistoryGuard(loop, writer, this::dropResults);
     alertReaders = new AlertReaders(history);
+    alertOutput = new AlertOutputGate(env, cluster);
     this.limits = limits;
     seat = listed >= 0 ? listed : loop.random().nextInt(1 << 16);
     trunks = new Trunks(env);
@@ -290,7 +292,7 @@ public final class GatewayNode implements Node {
     int subscribes = Write.count(writes, Records.SUBSCRIBE);
     RoomGate.Price price = RoomGate.Price.of(writes);
     RoomGate.Refusal ofStore = subscribes == 0 ? null : fullDisks.refusalOfSubscribes();
-    RoomGate.Refusal noRoom = ofStore == null ? room.refusal(price) : ofStore;
+    RoomGate.Refusal noRoom = ofStore == null ? refusalOf(writes, price) : ofStore;
     boolean admits = noRoom == null || noRoom.groups() != null;
     boolean allNew = subscribes == writes.size() && writes.stream().noneMatch(Write::isKeyed);
     // A subscribe that is refused singly loses its place in the order, which a start must not cost.
@@ -327,6 +329,13 @@ public final class GatewayNode implements Node {
           });
     }
     return null;
+  }
+
+  private RoomGate.@Nullable Refusal refusalOf(List<Write> writes, RoomGate.Price price) {
+    RoomGate.Refusal ofRoom = room.refusal(price);
+    boolean isSettled = price.store() == 0 || (ofRoom != null && ofRoom.groups() == null);
+    RoomGate.Refusal ofOutput = isSettled ? null : alertOutput.admit(writes);
+    return ofOutput == null ? ofRoom : ofOutput;
   }
 
   public HistoryGuard history() {
@@ -511,6 +520,7 @@ public final class GatewayNode implements Node {
         "linger_millis", streamers.stream().mapToInt(Streamer::lingerMillis).max().orElse(0));
     shares.report(status);
     alertReaders.report(status);
+    alertOutput.report(status);
     history.report(status);
     room.report(status);
     fullDisks.report(status);
@@ -572,6 +582,7 @@ public final class GatewayNode implements Node {
     history.lost.record(plans.plan(), changer);
     shares.read(heard);
     alertReaders.review(plans.plan(), heard, writer.position());
+    alertOutput.review(plans.plan(), heard);
     fullDisks.review(plans.plan(), heard);
     storeLag.review(plans.plan(), heard, writer.position(), loop.nowMillis());
     if (delivery.reachesEveryGroup()) {

@@ -1,8 +1,11 @@
 package org.nearwatch.store;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.nearwatch.alerts.index.AlertIndex;
+import org.nearwatch.alerts.index.PostSample;
+import org.nearwatch.alerts.index.PostSampler;
 import org.nearwatch.alerts.server.AlertServer;
 import org.nearwatch.alerts.server.ShardAlerts;
 import org.nearwatch.core.cluster.ClusterSpec;
@@ -31,17 +34,54 @@ final class AlertKeeper {
   /** The part of the heap that gateways let the indexes fill. */
   private static final int HEAP_PART = 3;
 
+  /** An estimate of the output takes a thousand posts through each index. */
+  private static final long ESTIMATE_MILLIS = 5000;
+
+  /** Well within the time between the sampler's glances. */
+  private static final long SAMPLE_MILLIS = 250;
+
   private final Loop loop;
   private final Map<Integer, ShardCopy> copies;
   private final AlertServer server;
   private final long roomBytes;
   private final Map<Integer, Indexed> indexes = new TreeMap<>();
+  private final PostSampler sampler;
+  private long estimatedAtMillis = Long.MIN_VALUE / 2;
+  private boolean isEstimating;
+
+  /** Negative while it has no whole index to tell it by. */
+  private double output = -1;
 
   AlertKeeper(Env env, ClusterSpec cluster, Map<Integer, ShardCopy> copies, long heapBytes) {
     this.copies = copies;
     loop = env.loop();
     server = new AlertServer(env, cluster.logAddresses(), heapBytes);
     roomBytes = heapBytes / HEAP_PART;
+    sampler = new PostSampler(env, cluster.logAddresses());
+    loop.every(SAMPLE_MILLIS, this::estimateOutput);
+  }
+
+  /** A hash deals searches to shards, so this node's stand for all. */
+  private void estimateOutput() {
+    List<AlertIndex> whole =
+        indexes.values().stream().filter(each -> each.isLoaded).map(each -> each.index).toList();
+    if (whole.stream().noneMatch(AlertIndex::hasAny)) {
+      output = whole.isEmpty() ? -1 : 0;
+      return;
+    }
+    var _ = sampler.review();
+    if (!isEstimating && loop.nowMillis() - estimatedAtMillis >= ESTIMATE_MILLIS) {
+      isEstimating = true;
+      estimatedAtMillis = loop.nowMillis();
+      PostSample sample = sampler.sample();
+      loop.compute(
+          Loop.Haste.SPARE,
+          () -> whole.stream().mapToDouble(sample::outputOf).average().orElseThrow(),
+          mean -> {
+            isEstimating = false;
+            output = mean * copies.size();
+          });
+    }
   }
 
   /** Call it between ticks. */
@@ -70,6 +110,9 @@ final class AlertKeeper {
     }
     status.figure(Signal.ALERTING, mayAlert ? 1 : 0);
     status.figure("alert_searches", searches).figure("alert_index_bytes", bytes);
+    if (output >= 0) {
+      status.figure(Signal.ALERT_OUTPUT, Math.rint(output));
+    }
     status.figure("alert_passes", server.passes());
     if (indexes.values().stream().allMatch(each -> each.isLoaded)) {
       status.figure(Signal.ROOM_LEFT_BYTES, roomBytes - bytes);

@@ -186,13 +186,16 @@ final class SearchTree {
 
   private void scan(int row, int column, List<AlertSearch> into) {
     for (int i = 0; i < size; i++) {
-      long box = boxes[i];
-      // One test, which is nearly always false, so that the processor seldom guesses wrong.
-      int above = Box.height(box) - ((row - Box.south(box)) & GRID_MASK);
-      int beside = Box.width(box) - ((column - Box.west(box)) & GRID_MASK);
-      if ((above | beside) >= 0) {
+      if (has(boxes[i], row, column)) {
         into.add(searches[i]);
       }
     }
+  }
+
+  /** One test, which is nearly always false, so that the processor seldom guesses wrong. */
+  static boolean has(long box, int row, int column) {
+    int above = Box.height(box) - ((row - Box.south(box)) & GRID_MASK);
+    int beside = Box.width(box) - ((column - Box.west(box)) & GRID_MASK);
+    return (above | beside) >= 0;
   }
 }

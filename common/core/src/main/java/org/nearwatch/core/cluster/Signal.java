@@ -71,6 +71,8 @@ public enum Signal {
   SET_ASIDE_OVERDUE,
   /** 1 while a search in a store node's shards may alert. */
   ALERTING,
+  /** A store node's estimate of the alerts a second that the searches of all shards call for. */
+  ALERT_OUTPUT,
   /** 1 while a log node cannot keep the feed for all of {@code alert_retention_seconds}. */
   ALERT_RETENTION_SHORT,
   STORED_BYTES,

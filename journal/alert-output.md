@@ -1,0 +1,25 @@
+# Admission counts a search's output
+
+A search that matches everything has 280 bytes, and calls for an alert for every post. Nothing kept one caller from storing
+100,000 of them in a second. Results would not notice, but every reader of alerts would be behind from then on.
+
+Only the last option was built, so the others have arguments and no numbers.
+
+| Option | Verdict |
+|---|---|
+| Bill the posts for their alerts, as matchers do | It slows the wrong caller, and delays results for a reader's sake |
+| Sample the searches that make the work, and hold their writer, as for fills | It comes a second late, and a search that is stored stays |
+| Serve broad searches in a lane of their own, which may lag | Others' alerts would flow, but `progress` is common. So no place could be saved, and all readers would be overtaken in the end |
+| Refuse by the search's form: no keyword, no filter, a wide radius | `country: US`, or one city in a hotspot, passes every such test |
+| A limit on the share of posts that a search matches | A small site with ten posts an hour may want all of them |
+| **Try it on a sample of recent posts, against a limit on alerts a second** | Chosen |
+
+- **The sample comes from the feed**, not from the gateway's own writes, since a gateway may get only subscribes. A glance of 50 ms
+  each second reads about a twentieth of the feed, and only while some search alerts.
+- **A search's first hit is free.** At 20 alerts a put among 4 million searches, one ordinary search in 200 hits one of 960 posts by
+  chance. At the limit, most batches would otherwise be refused for one of those.
+- **Store nodes try the whole sample again** for each estimate. A running mean would take half a minute to show new searches.
+
+What it does not stop: searches that are loaded before the posts that they match, very many that each match under one post in 500,
+and the first quarter of a second of subscribes in a cluster where nothing alerted before. The first is also what a million searches
+for one rare post look like, and that is allowed.

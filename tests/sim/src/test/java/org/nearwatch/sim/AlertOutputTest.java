@@ -1,0 +1,104 @@
+package org.nearwatch.sim;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.Setting;
+import org.nearwatch.core.cluster.Signal;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscribeFacts;
+import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.core.record.Tags;
+import org.nearwatch.feed.Outcome;
+import org.nearwatch.feed.Write;
+import org.nearwatch.gateway.Problem;
+
+/** Searches that match every post are taken only as far as their alerts can be served. */
+class AlertOutputTest {
+  private static final int LAMPS_A_SECOND = 50;
+
+  /** So many searches for lamps fill the limit. */
+  private static final int ROOM = 40;
+
+  private final Bazaar bazaar =
+      new Bazaar(settings -> settings.with(Setting.ALERT_OUTPUT_LIMIT, ROOM * LAMPS_A_SECOND));
+  private final List<SubscriptionKey> broad = new ArrayList<>();
+  private int lamps;
+
+  @Test
+  void onlyTheBroadAreRefusedAndOnlyWhileTheLimitIsReached() {
+    assertThat(subscribe(bazaar.gateway, "rug")).isNotNull();
+    postLamps();
+    bazaar.world.runFor(10_000);
+
+    for (int second = 0; second < 40; second++) {
+      for (NodeSpec gateway : bazaar.cluster.all(Role.GATEWAY)) {
+        for (var key = subscribe(gateway, "lamp"); key != null; key = subscribe(gateway, "lamp")) {
+          assertThat(broad.add(key) && broad.size() < 2 * ROOM).isTrue();
+        }
+        assertThat(subscribe(gateway, "rug")).isNotNull();
+      }
+      bazaar.world.runFor(1000);
+    }
+    assertThat(broad).hasSizeBetween(ROOM * 3 / 4, ROOM * 5 / 4);
+    assertThat(estimate()).isBetween(0.7 * ROOM * LAMPS_A_SECOND, 1.3 * ROOM * LAMPS_A_SECOND);
+
+    bazaar.write(broad.stream().map(key -> new Write(Records.unsubscribe(key), null)).toList());
+    bazaar.world.runFor(12_000);
+    assertThat(estimate()).isZero();
+    assertThat(subscribe(bazaar.gateway, "lamp")).isNotNull();
+  }
+
+  private double estimate() {
+    return bazaar.cluster.all(Role.STORE).stream()
+        .map(bazaar.cluster::status)
+        .filter(status -> status.says(Signal.ALERT_OUTPUT))
+        .mapToDouble(status -> status.get(Signal.ALERT_OUTPUT))
+        .average()
+        .orElseThrow();
+  }
+
+  private void postLamps() {
+    byte[] body = Traffic.bodyWithId("l" + lamps++, new byte[4]);
+    var lamp = new Write(Records.post(0, lamps, "lamp".getBytes(UTF_8), body), null);
+    bazaar.cluster.call(
+        bazaar.gateway, node -> assertThat(node.write(List.of(lamp), _ -> {})).isNull());
+    bazaar.world.after(1000 / LAMPS_A_SECOND, this::postLamps);
+  }
+
+  /** Null if it is refused. */
+  private @Nullable SubscriptionKey subscribe(NodeSpec gateway, String word) {
+    byte[] none = {};
+    var facts =
+        new SubscribeFacts(
+            0,
+            false,
+            Double.POSITIVE_INFINITY,
+            1,
+            new int[0],
+            none,
+            none,
+            Tags.NONE.with(Tags.Tag.ALERT, none));
+    var write =
+        new Write(Records.subscribe(0, 0, 0, word.getBytes(UTF_8), facts, new byte[4]), null);
+    List<Outcome> outcomes = new ArrayList<>();
+    List<Problem> refusals = new ArrayList<>();
+    bazaar.cluster.call(
+        gateway,
+        node -> {
+          Problem refusal = node.write(List.of(write), outcomes::addAll);
+          if (refusal != null) {
+            refusals.add(refusal);
+          }
+        });
+    bazaar.await("the answer", () -> outcomes.size() + refusals.size() > 0);
+    assertThat(refusals).allMatch(each -> each.getMessage().contains("alert_output_limit"));
+    return outcomes.isEmpty() ? null : outcomes.getFirst().key();
+  }
+}
