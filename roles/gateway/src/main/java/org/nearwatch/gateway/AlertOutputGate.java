@@ -3,7 +3,7 @@ package org.nearwatch.gateway;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.nearwatch.alerts.index.PostSample;
+import org.nearwatch.alerts.index.OutputSample;
 import org.nearwatch.alerts.index.PostSampler;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.NodeStatus;
@@ -36,7 +36,7 @@ final class AlertOutputGate {
   private final long limit;
   private final PostSampler sampler;
   private final ArrayDeque<Charge> charges = new ArrayDeque<>();
-  private PostSample sample;
+  private OutputSample sample;
   private double charged;
   private double estimated;
   private int gateways = 1;

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.nearwatch.alerts.index.AlertIndex;
-import org.nearwatch.alerts.index.PostSample;
+import org.nearwatch.alerts.index.OutputSample;
 import org.nearwatch.alerts.index.PostSampler;
 import org.nearwatch.alerts.server.AlertServer;
 import org.nearwatch.alerts.server.ShardAlerts;
@@ -73,7 +73,7 @@ final class AlertKeeper {
     if (!isEstimating && loop.nowMillis() - estimatedAtMillis >= ESTIMATE_MILLIS) {
       isEstimating = true;
       estimatedAtMillis = loop.nowMillis();
-      PostSample sample = sampler.sample();
+      OutputSample sample = sampler.sample();
       loop.compute(
           Loop.Haste.SPARE,
           () -> whole.stream().mapToDouble(sample::outputOf).average().orElseThrow(),

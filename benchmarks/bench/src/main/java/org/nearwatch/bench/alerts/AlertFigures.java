@@ -82,7 +82,7 @@ public final class AlertFigures {
   }
 
   /** All that came for a put on one connection counts as having come with the last. */
-  private void time(Writes.Put put) {
+  private void time(AcknowledgedWrites.Put put) {
     long position = put.position();
     int due = put.dueMillis();
     int second = (due - run.writer.runMillis) / 1000;
@@ -107,7 +107,8 @@ public final class AlertFigures {
     return reader.stream().mapToInt(each -> each.arrivals.count(position)).sum();
   }
 
-  private static void add(Arrivals arrivals, Writes.Put put, int second, Latencies waits) {
+  private static void add(
+      ArrivalTimes arrivals, AcknowledgedWrites.Put put, int second, Latencies waits) {
     int count = arrivals.count(put.position());
     if (count > 0) {
       waits.add(second, arrivals.lastMillis(put.position()) - put.dueMillis(), count);

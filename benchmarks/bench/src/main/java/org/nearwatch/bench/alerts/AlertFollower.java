@@ -25,13 +25,13 @@ final class AlertFollower extends EventConnection {
     }
   }
 
-  final Arrivals arrivals = new Arrivals();
+  final ArrivalTimes arrivals = new ArrivalTimes();
   final List<Heard> heard = new ArrayList<>();
 
   /** When each progress first came. */
   final NavigableMap<Long, Integer> progressMillis = new TreeMap<>();
 
-  AlertFollower(Stage stage, EventLoop loop) {
+  AlertFollower(AlertStage stage, EventLoop loop) {
     super(stage, loop);
   }
 
@@ -55,8 +55,8 @@ final class AlertFollower extends EventConnection {
         heard.add(
             new Heard(
                 search,
-                Stage.JSON.readTree(data.substring(0, alerts) + "}"),
-                Stage.JSON.readTree(alert)));
+                AlertStage.JSON.readTree(data.substring(0, alerts) + "}"),
+                AlertStage.JSON.readTree(alert)));
       }
     }
     arrivals.add(position, count, stage.millis());

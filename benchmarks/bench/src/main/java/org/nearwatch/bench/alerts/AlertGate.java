@@ -41,19 +41,25 @@ final class AlertGate {
   }
 
   /** The causes that a put has for a search's two versions, of which at least one is not null. */
-  private record Call(Writes.Put put, @Nullable String first, @Nullable String edited) {}
+  private record Call(
+      AcknowledgedWrites.Put put, @Nullable String first, @Nullable String edited) {}
 
   private final AlertLoad load;
-  private final Writes writes;
+  private final AcknowledgedWrites writes;
   private final Violations violations;
   private final Long2LongMap numbers = new Long2LongOpenHashMap();
-  private final List<Writes.Put> puts;
+  private final List<AcknowledgedWrites.Put> puts;
   private final int[] lats;
   private final int[] lons;
   private final Map<Long, List<Call>> calls;
 
   /** The readers began after a position. */
-  AlertGate(AlertLoad load, Cast cast, Writes writes, long after, Violations violations) {
+  AlertGate(
+      AlertLoad load,
+      SearchCast cast,
+      AcknowledgedWrites writes,
+      long after,
+      Violations violations) {
     this.load = load;
     this.writes = writes;
     this.violations = violations;
@@ -78,14 +84,14 @@ final class AlertGate {
   }
 
   private List<Call> callsFor(long search) {
-    Writes.Life life = writes.searches.get(search);
-    var first = new Matching(load.search(search, 0));
-    var edited = life.editedAt == Long.MAX_VALUE ? null : new Matching(load.search(search, 1));
+    AcknowledgedWrites.Life life = writes.searches.get(search);
+    var first = new SearchJudge(load.search(search, 0));
+    var edited = life.editedAt == Long.MAX_VALUE ? null : new SearchJudge(load.search(search, 1));
     List<Call> found = new ArrayList<>();
     for (int i = 0; i < lats.length; i++) {
       if (first.mayReach(lats[i], lons[i])
           || (edited != null && edited.mayReach(lats[i], lons[i]))) {
-        Writes.Put put = puts.get(i);
+        AcknowledgedWrites.Put put = puts.get(i);
         if (put.position() > life.position && put.position() < life.endedAt) {
           Offer offer = load.offer(put.number());
           Offer old = put.replaced() == 0 ? null : load.offer(numbers.get(put.replaced()));
@@ -130,7 +136,7 @@ final class AlertGate {
   }
 
   /** A change excuses an alert only if it was sent before the reader had passed the post. */
-  private static boolean isOwed(Writes.Life life, Call call, Reading reading) {
+  private static boolean isOwed(AcknowledgedWrites.Life life, Call call, Reading reading) {
     long position = call.put().position();
     if (call.put().mayBeOverdue()) {
       return false;

@@ -34,12 +34,12 @@ public final class AlertRun {
   /** From the stock's last post to the run, in which the streams are opened. */
   private static final int OPENING_MILLIS = 3000;
 
-  final Stage stage;
+  final AlertStage stage;
   final AlertWriter writer;
   final Timetable timetable;
   final List<AlertFollower> live = new ArrayList<>();
   final List<AlertFollower> late = new ArrayList<>();
-  final Arrivals results = new Arrivals();
+  final ArrivalTimes results = new ArrivalTimes();
 
   /** The cores that each role used while measuring. */
   final Map<String, Double> cores = new TreeMap<>();
@@ -56,7 +56,7 @@ public final class AlertRun {
   private final List<EventConnection> streams = new ArrayList<>();
   private int printedMillis;
 
-  private AlertRun(Stage stage, BlockingClient client, EventLoopGroup loops, PrintWriter out)
+  private AlertRun(AlertStage stage, BlockingClient client, EventLoopGroup loops, PrintWriter out)
       throws IOException, InterruptedException {
     this.stage = stage;
     this.client = client;
@@ -71,9 +71,9 @@ public final class AlertRun {
   public static AlertRun perform(
       AlertLoad load, AlertRunOptions options, TargetGateways gateways, PrintWriter out)
       throws IOException, InterruptedException {
-    var cast = new Cast(load.options(), options.seconds());
+    var cast = new SearchCast(load.options(), options.seconds());
     var stage =
-        new Stage(
+        new AlertStage(
             load,
             options,
             cast,
@@ -127,7 +127,7 @@ public final class AlertRun {
           .getLast()
           .open(
               "/v1/watch?progress_ms=250",
-              Stage.JSON.writeValueAsString(Map.of("subscriptions", some, "delta", true)));
+              AlertStage.JSON.writeValueAsString(Map.of("subscriptions", some, "delta", true)));
     }
     follow(stage.options().parts, live);
     awaitStreams("opening streams");
@@ -222,7 +222,7 @@ public final class AlertRun {
   }
 
   private JsonNode status() throws IOException, InterruptedException {
-    return Stage.JSON.readTree(
+    return AlertStage.JSON.readTree(
         BlockingClient.bodyOf(client.insist("/v1/cluster", "", Duration.ofSeconds(10))));
   }
 }

@@ -35,7 +35,7 @@ final class AlertWriter {
     void take(long number, JsonNode receipt);
   }
 
-  final Writes writes = new Writes();
+  final AcknowledgedWrites writes = new AcknowledgedWrites();
 
   /** Of puts, by the second of the run in which they were due. */
   final Latencies acknowledgements = new Latencies();
@@ -48,12 +48,12 @@ final class AlertWriter {
   volatile long unacknowledged;
   volatile @Nullable String failure;
 
-  private final Stage stage;
+  private final AlertStage stage;
   private final EventLoop loop;
   private final RequestPool pool;
   private final String prefix;
 
-  AlertWriter(Stage stage, EventLoop loop, long position) {
+  AlertWriter(AlertStage stage, EventLoop loop, long position) {
     this.stage = stage;
     this.loop = loop;
     this.position = position;
@@ -64,13 +64,14 @@ final class AlertWriter {
   }
 
   void subscribe(LongStream numbers) {
-    Cast cast = stage.cast();
+    SearchCast cast = stage.cast();
     send(
         numbers,
         number -> head("subscribe", "s", number) + stage.load().search(number, 0).fields(),
         (number, receipt) -> {
           if (cast.changes(number) || cast.isChecked(number) || cast.mayBeWatched(number)) {
-            var life = new Writes.Life(receipt.path("id").asText(), positionOf(receipt));
+            var life =
+                new AcknowledgedWrites.Life(receipt.path("id").asText(), positionOf(receipt));
             writes.searches.put(number, life);
           }
         });
@@ -116,7 +117,8 @@ final class AlertWriter {
           int now = stage.millis();
           long replaced = receipt.path("replaced").asLong();
           boolean isLate = now >= expiryMillis(number);
-          writes.puts.add(new Writes.Put(number, positionOf(receipt), replaced, dueMillis, isLate));
+          writes.puts.add(
+              new AcknowledgedWrites.Put(number, positionOf(receipt), replaced, dueMillis, isLate));
           if (dueMillis >= runMillis) {
             acknowledgements.add((dueMillis - runMillis) / 1000, now - dueMillis, 1);
           }
@@ -203,7 +205,7 @@ final class AlertWriter {
     public void onAnswer(int status, byte[] body) {
       try {
         if (status == 200) {
-          take(Stage.JSON.readerFor(JsonNode.class).<JsonNode>readValues(body).readAll());
+          take(AlertStage.JSON.readerFor(JsonNode.class).<JsonNode>readValues(body).readAll());
         } else {
           refused(numbers, status, new String(body, UTF_8));
         }

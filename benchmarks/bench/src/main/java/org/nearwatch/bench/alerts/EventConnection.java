@@ -21,7 +21,7 @@ import org.nearwatch.bench.report.Violations.Promise;
  * One stream of events. Since there are no faults, it is not resumed, and its end is a violation.
  */
 abstract class EventConnection extends SimpleChannelInboundHandler<HttpObject> {
-  final Stage stage;
+  final AlertStage stage;
 
   /** Its last, or -1. */
   volatile long progress = -1;
@@ -30,7 +30,7 @@ abstract class EventConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final EventLoop loop;
   private final EventSplitter events = new EventSplitter(this::onAnyEvent);
 
-  EventConnection(Stage stage, EventLoop loop) {
+  EventConnection(AlertStage stage, EventLoop loop) {
     this.stage = stage;
     this.loop = loop;
   }

@@ -6,17 +6,17 @@ import java.io.IOException;
 
 /** Watches some searches, and notes when new posts show in their results. It checks none. */
 final class ResultTimer extends EventConnection {
-  private final Arrivals arrivals;
+  private final ArrivalTimes arrivals;
 
   /** All that share {@code arrivals} must share the loop. */
-  ResultTimer(Stage stage, EventLoop loop, Arrivals arrivals) {
+  ResultTimer(AlertStage stage, EventLoop loop, ArrivalTimes arrivals) {
     super(stage, loop);
     this.arrivals = arrivals;
   }
 
   @Override
   void onEvent(String type, String data) throws IOException {
-    for (JsonNode match : Stage.JSON.readTree(data).path("added")) {
+    for (JsonNode match : AlertStage.JSON.readTree(data).path("added")) {
       long position = match.path("position").asLong();
       // An older one has only moved up.
       if (progress >= 0 && position > progress) {

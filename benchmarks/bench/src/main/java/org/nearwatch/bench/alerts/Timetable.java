@@ -26,7 +26,7 @@ final class Timetable {
   /** How late the loop woke, by the second of the run. */
   final Latencies lag = new Latencies();
 
-  private final Stage stage;
+  private final AlertStage stage;
   private final EventLoop loop;
   private final AlertWriter writer;
   private final Lives lives;
@@ -35,7 +35,7 @@ final class Timetable {
   private long piecesSent;
   private int slot;
 
-  Timetable(Stage stage, EventLoop loop, AlertWriter writer) {
+  Timetable(AlertStage stage, EventLoop loop, AlertWriter writer) {
     this.stage = stage;
     this.loop = loop;
     this.writer = writer;
@@ -98,7 +98,7 @@ final class Timetable {
       writer.put(LongStream.of(AlertLoad.FIRST_OF_HERD + millis), dueMillis);
     }
     if (slot % SLOTS_PER_CHANGE_BATCH == 0) {
-      Cast cast = stage.cast();
+      SearchCast cast = stage.cast();
       double from = millis / 1e3;
       double to = (millis + SLOTS_PER_CHANGE_BATCH * SLOT_MILLIS) / 1e3;
       long oldest = cast.newcomersBefore(from);

@@ -25,7 +25,7 @@ class AlertGateTest {
   private static final int PASSED_MILLIS = 1000;
   private static final AlertLoad LOAD = new AlertLoad(options(), 0, 1);
 
-  private final Writes writes = new Writes();
+  private final AcknowledgedWrites writes = new AcknowledgedWrites();
   private final List<Heard> heard = new ArrayList<>();
 
   private static AlertOptions options() {
@@ -39,29 +39,29 @@ class AlertGateTest {
 
   AlertGateTest() {
     for (long search = 0; search < SEARCHES; search++) {
-      writes.searches.put(search, new Writes.Life("s" + search, 1 + search));
+      writes.searches.put(search, new AcknowledgedWrites.Life("s" + search, 1 + search));
     }
     for (long put = 0; put < PUTS; put++) {
-      writes.puts.add(new Writes.Put(put, SEARCHES + 1 + put, 0, 0, false));
+      writes.puts.add(new AcknowledgedWrites.Put(put, SEARCHES + 1 + put, 0, 0, false));
     }
     for (long number = 0; number < SEARCHES; number++) {
       SavedSearch search = LOAD.search(number, 0);
-      var matching = new Matching(search);
+      var matching = new SearchJudge(search);
       writes.puts.stream()
           .filter(put -> matching.causeFor(LOAD.offer(put.number()), null) != null)
           .forEach(put -> heard.add(alert(search, put)));
     }
   }
 
-  private static Heard alert(SavedSearch search, Writes.Put put) {
+  private static Heard alert(SavedSearch search, AcknowledgedWrites.Put put) {
     Offer offer = LOAD.offer(put.number());
-    ObjectNode event = Stage.JSON.createObjectNode();
+    ObjectNode event = AlertStage.JSON.createObjectNode();
     ObjectNode post = event.putObject("post").put("position", put.position());
     post.put("text", offer.post().text())
         .putObject("attributes")
         .put("price", offer.attributes().price());
     Point pin = Point.at(search.pin().latE7(), search.pin().lonE7());
-    ObjectNode alert = Stage.JSON.createObjectNode().put("id", "s" + search.number());
+    ObjectNode alert = AlertStage.JSON.createObjectNode().put("id", "s" + search.number());
     alert.put("distance_m", pin.metersTo(Point.at(offer.post().latE7(), offer.post().lonE7())));
     return new Heard(
         search.number(), event, alert.put("cause", "new").put("owner", search.owner()));
@@ -77,7 +77,7 @@ class AlertGateTest {
 
   @Test
   void aMissedAlertIsExcusedOnlyByAChangeThatWasSentInTime() {
-    Writes.Life life = writes.searches.get(heard.removeLast().search());
+    AcknowledgedWrites.Life life = writes.searches.get(heard.removeLast().search());
     assertThat(broken()).containsExactly(Promise.ALERTS);
     life.changeSentMillis = PASSED_MILLIS + 1;
     assertThat(broken()).containsExactly(Promise.ALERTS);
@@ -107,7 +107,7 @@ class AlertGateTest {
     var violations = new Violations();
     var progress = new TreeMap<>(Map.of(Long.MAX_VALUE, PASSED_MILLIS));
     var _ =
-        new AlertGate(LOAD, new Cast(LOAD.options(), 1), writes, SEARCHES, violations)
+        new AlertGate(LOAD, new SearchCast(LOAD.options(), 1), writes, SEARCHES, violations)
             .check(new AlertGate.Reading("the reader", heard, List.of(progress)));
     return violations.byPromise().keySet();
   }

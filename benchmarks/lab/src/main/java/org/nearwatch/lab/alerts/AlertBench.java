@@ -11,7 +11,7 @@ import org.nearwatch.alerts.index.AlertFinder;
 import org.nearwatch.alerts.index.AlertIndex;
 import org.nearwatch.alerts.protocol.AlertFrame;
 import org.nearwatch.alerts.protocol.AlertPlace;
-import org.nearwatch.bench.alerts.Matching;
+import org.nearwatch.bench.alerts.SearchJudge;
 import org.nearwatch.changes.protocol.Part;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
@@ -58,7 +58,7 @@ public final class AlertBench implements Callable<Integer> {
   int rounds = 6;
 
   private final AlertIndex index = new AlertIndex();
-  private final List<Matching> searches = new ArrayList<>();
+  private final List<SearchJudge> searches = new ArrayList<>();
   private final Seal seal = new Seal(new byte[32]);
   private final WriteParser parser =
       new WriteParser(new SplittableRandom(1), () -> seal, () -> Keeping.STORE);
@@ -71,7 +71,7 @@ public final class AlertBench implements Callable<Integer> {
     var load = new AlertLoad(sizes, 0, (double) rounds * ROUND_TICKS * TICK_POSTS / sizes.putRate);
     for (long number = 0; number < sizes.searches; number += shards) {
       SavedSearch search = load.search(number, 0);
-      searches.add(new Matching(search));
+      searches.add(new SearchJudge(search));
       index.add(++position, parse(Op.SUBSCRIBE, search.fields()));
     }
     long began = CpuClock.nanos();

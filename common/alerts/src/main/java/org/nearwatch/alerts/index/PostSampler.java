@@ -12,8 +12,8 @@ import org.nearwatch.core.record.Tick;
 import org.nearwatch.feed.FeedReader;
 
 /**
- * Draws a {@link PostSample} by a glance at the feed about once a second. It does nothing unless it
- * is asked to. Confined to its loop.
+ * Draws a {@link OutputSample} by a glance at the feed about once a second. It does nothing unless
+ * it is asked to. Confined to its loop.
  */
 public final class PostSampler {
   /** A glance lasts for the first tick or heartbeat past this, so it has a few ticks. */
@@ -65,14 +65,14 @@ public final class PostSampler {
   }
 
   /** Returns a new one, which the caller may hand to another thread. */
-  public PostSample sample() {
+  public OutputSample sample() {
     double seconds = glances.stream().mapToLong(each -> each.tookMillis).sum() / 1e3;
-    List<PostSample.Drawn> drawn = new ArrayList<>();
+    List<OutputSample.Drawn> drawn = new ArrayList<>();
     for (Glance glance : glances) {
       double perSecond = glance.seen / seconds / glance.posts.size();
-      glance.posts.forEach(post -> drawn.add(new PostSample.Drawn(post, perSecond)));
+      glance.posts.forEach(post -> drawn.add(new OutputSample.Drawn(post, perSecond)));
     }
-    return new PostSample(drawn);
+    return new OutputSample(drawn);
   }
 
   private final class Glance implements FeedReader.Listener {

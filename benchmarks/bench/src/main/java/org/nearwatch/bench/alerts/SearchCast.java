@@ -7,7 +7,7 @@ import org.nearwatch.workload.AlertOptions;
  * Which searches change, are checked and are watched. Unsubscribes take the lowest numbers, edits
  * the highest of those that were loaded, and newcomers follow them.
  */
-final class Cast {
+final class SearchCast {
   /** About so many are checked among all, and as many again among those that change. */
   private static final int CHECKED = 3000;
 
@@ -21,7 +21,7 @@ final class Cast {
   private final long firstKept;
   private final long firstEdited;
 
-  Cast(AlertOptions options, int seconds) {
+  SearchCast(AlertOptions options, int seconds) {
     this.options = options;
     this.seconds = seconds;
     firstKept = newcomersBefore(seconds);

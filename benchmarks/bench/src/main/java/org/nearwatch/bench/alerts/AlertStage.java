@@ -6,10 +6,10 @@ import org.nearwatch.bench.report.Violations;
 import org.nearwatch.workload.AlertLoad;
 
 /** What all the threads of a run share. Its clock begins at 0. */
-record Stage(
+record AlertStage(
     AlertLoad load,
     AlertRunOptions options,
-    Cast cast,
+    SearchCast cast,
     TargetGateways gateways,
     Violations violations,
     long originNanos,

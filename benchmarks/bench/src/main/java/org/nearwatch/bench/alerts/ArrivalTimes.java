@@ -4,7 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /** For each post's position, how many alerts or results came for it, and when the last did. */
-final class Arrivals {
+final class ArrivalTimes {
   /** A table that doubled would stop the reader, and so add to the waits. */
   private static final int PAGE = 1 << 14;
 

@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** What the cluster has acknowledged. Times are in milliseconds of the run's clock. */
-final class Writes {
+final class AcknowledgedWrites {
   /**
    * @param replaced the position of the post that it replaced, or 0
    * @param mayBeOverdue its time was up before it was acknowledged
@@ -31,6 +31,6 @@ final class Writes {
 
   final List<Put> puts = new ArrayList<>();
 
-  /** By number, for those that have a part in the {@link Cast}. */
+  /** By number, for those that have a part in the {@link SearchCast}. */
   final Long2ObjectMap<Life> searches = new Long2ObjectOpenHashMap<>();
 }

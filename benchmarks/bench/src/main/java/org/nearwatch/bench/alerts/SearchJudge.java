@@ -8,7 +8,7 @@ import org.nearwatch.workload.Offer;
 import org.nearwatch.workload.SavedSearch;
 
 /** The brute force's test of offers against one search. It shares no code with the product. */
-public final class Matching {
+public final class SearchJudge {
   /** A little less than a unit of latitude is long. */
   private static final double METERS_PER_E7 = 0.011;
 
@@ -20,7 +20,7 @@ public final class Matching {
 
   private final long lonReach;
 
-  public Matching(SavedSearch search) {
+  public SearchJudge(SavedSearch search) {
     this.search = search;
     Location at = search.pin();
     pin = Point.at(at.latE7(), at.lonE7());

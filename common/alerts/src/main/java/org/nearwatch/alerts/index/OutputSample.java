@@ -10,7 +10,7 @@ import org.nearwatch.core.record.Records;
  * Some recent posts, by which the <em>output</em> of searches is estimated: the alerts a second
  * that they call for. For one thread at a time.
  */
-public final class PostSample {
+public final class OutputSample {
   /** It stands for so many posts a second. */
   record Drawn(FedPost fed, double perSecond) {}
 
@@ -25,7 +25,7 @@ public final class PostSample {
     }
   }
 
-  PostSample(List<Drawn> drawn) {
+  OutputSample(List<Drawn> drawn) {
     this.drawn = drawn;
     rows = drawn.stream().mapToInt(each -> Box.row(Records.latE7(each.fed.post(), 0))).toArray();
     columns =
