@@ -817,7 +817,7 @@ components:
       description: Nearwatch-Seen is missing, or a put or withdrawal with no key could be a late repeat. Nothing was changed.
       content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
     Gone:
-      description: Unsubscribed, given up as lost, or older than the retained feed.
+      description: Unsubscribed, expired, given up as lost, or older than the retained feed.
       content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
     Stalled:
       description: The body stalled for 15 s. Nothing was stored.
@@ -849,7 +849,7 @@ components:
     Name: { type: string, minLength: 1, maxLength: 128, description: At most 128 bytes of UTF-8. }
     Fence: { type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._:-]{0,127}@[0-9]{1,16}$", description: A source and a position. }
     Strings: { type: array, items: { type: string } }
-    Expiry: { type: string, format: date-time, description: When the post leaves. It needs a store. }
+    Expiry: { type: string, format: date-time, description: When the post leaves, or the subscription ends. It needs a store. }
     LifeEnd: { type: string, format: date-time, description: "When `post_lifetime_seconds` removes the post. An equal put renews it." }
     Value: { type: [number, boolean, string], description: A string has at most 128 bytes. }
     Values: { type: array, minItems: 1, maxItems: 200, items: { oneOf: [{ $ref: "#/components/schemas/Value" }, { type: "null" }] } }
@@ -946,6 +946,7 @@ components:
         existing: { type: [boolean, "null"] }
         alert: { oneOf: [{ $ref: "#/components/schemas/Alerting" }, { type: "null" }] }
         paused: { type: [boolean, "null"] }
+        expires_at: { oneOf: [{ $ref: "#/components/schemas/Expiry" }, { type: "null" }] }
         data: { description: "Any JSON of up to 1 KiB. It comes back in reads, lists and alerts." }
         owner: { $ref: "#/components/schemas/OptionalName" }
     Post:
@@ -1015,6 +1016,7 @@ components:
         existing: { type: boolean }
         alert: { $ref: "#/components/schemas/Alerting" }
         paused: { type: boolean }
+        expires_at: { $ref: "#/components/schemas/Expiry" }
         data: { description: Absent if it had none. }
         owner: { $ref: "#/components/schemas/Name" }
     FeedLine:
@@ -1026,7 +1028,7 @@ components:
         - allOf:
             - { type: object, required: [op, position], properties: { op: { const: subscribe }, position: { $ref: "#/components/schemas/Position" }, key: { $ref: "#/components/schemas/Name" } } }
             - { $ref: "#/components/schemas/StoredSubscriptionFields" }
-        - { type: object, required: [op, id, position], properties: { op: { const: unsubscribe }, id: { type: string }, position: { $ref: "#/components/schemas/Position" } } }
+        - { type: object, required: [op, id, position], properties: { op: { const: unsubscribe }, id: { type: string }, position: { $ref: "#/components/schemas/Position" }, reason: { const: expired } } }
         - { $ref: "#/components/schemas/Removal" }
     Removal:
       type: object
@@ -1229,7 +1231,7 @@ components:
       properties:
         id: { type: string }
         position: { $ref: "#/components/schemas/Position" }
-        reason: { enum: [unsubscribed, lost, unknown] }
+        reason: { enum: [unsubscribed, expired, lost, unknown] }
         detail:
           type: string
           description: With `lost`, it says that the id may have been unsubscribed before the loss.

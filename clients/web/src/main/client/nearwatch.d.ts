@@ -99,6 +99,10 @@ export type Subscription = {
      */
     paused?: boolean;
     /**
+     * An RFC 3339 time, at which it ends. The cluster needs a store.
+     */
+    expires_at?: string;
+    /**
      * Any JSON of up to 1 KiB. It comes back in reads, lists and alerts.
      */
     data?: unknown;
@@ -161,7 +165,7 @@ export type Listener = {
      * The id's last call. It
      * is lost if an operator has given it up, in which case it may have been unsubscribed before.
      */
-    onEnd?: (id: string, reason: "unsubscribed" | "lost" | "unknown") => void;
+    onEnd?: (id: string, reason: "unsubscribed" | "expired" | "lost" | "unknown") => void;
     /**
      * The stream is being opened again.
      */
@@ -318,6 +322,7 @@ export type Watch = {
  * @property {string} [owner] Your own label, such as a user's id.
  * @property {{drop?: string}} [alert] Every new match alerts, and so does a fall in the attribute `drop`.
  * @property {boolean} [paused] Its alerts are off.
+ * @property {string} [expires_at] An RFC 3339 time, at which it ends. The cluster needs a store.
  * @property {unknown} [data] Any JSON of up to 1 KiB. It comes back in reads, lists and alerts.
  * @property {string} [dataJson] The same as JSON text, as for a post.
  */
@@ -345,7 +350,7 @@ export type Watch = {
  * @property {(position: number, run?: string) => void} [onProgress] Every latest result is still exact as of here.
  * @property {(position: number) => void} [onHeldUp] The connection lives, but has had no progress for too long:
  *   results may be missing after here. A feed that only rests does not cause this. The next `onProgress` ends it.
- * @property {(id: string, reason: "unsubscribed" | "lost" | "unknown") => void} [onEnd] The id's last call. It
+ * @property {(id: string, reason: "unsubscribed" | "expired" | "lost" | "unknown") => void} [onEnd] The id's last call. It
  *   is lost if an operator has given it up, in which case it may have been unsubscribed before.
  * @property {(cause: NearwatchError) => void} [onInterruption] The stream is being opened again.
  */

@@ -25,6 +25,7 @@ const STOP_FAILED = "Stop failed";
 
 const ENDINGS = {
   unsubscribed: "The subscription was ended elsewhere.",
+  expired: "The subscription has expired.",
   lost: "The cluster has lost the subscription.",
   unknown: "This cluster does not know the subscription of your last visit.",
 };

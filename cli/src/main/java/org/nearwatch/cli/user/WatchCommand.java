@@ -148,7 +148,7 @@ public final class WatchCommand implements Callable<Integer>, WatchListener {
 
   @Override
   public void onEnd(String id, String reason) {
-    failed |= !reason.equals("unsubscribed");
+    failed |= !reason.equals("unsubscribed") && !reason.equals("expired");
     String doubt = reason.equals("lost") ? ", unless it had been unsubscribed before" : "";
     spec.commandLine().getErr().println(Typed.printable(id + " ended: " + reason + doubt));
   }

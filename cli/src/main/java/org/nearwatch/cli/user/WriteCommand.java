@@ -56,6 +56,12 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
       description = "Repeat a run of FILE that failed, under the name that it gave.")
   @Nullable UUID resume;
 
+  @Option(
+      names = "--lifetime",
+      paramLabel = "SECONDS",
+      description = "After how long it expires. The cluster needs a store.")
+  @Nullable Integer lifetimeSeconds;
+
   @Mixin ImportOptions reading;
 
   @Option(
@@ -149,6 +155,17 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
     }
     putKeywords(fields, "keywords", keywords);
     addOwnFields(fields);
+    if (lifetimeSeconds != null) {
+      require(lifetimeSeconds > 0, "--lifetime must be above 0, got " + lifetimeSeconds + ".");
+      require(
+          file == null,
+          "--lifetime would make a FILE's rows differ at each load; give it a column expires_at"
+              + (kind() == WriteKind.SUBSCRIBE
+                  ? "."
+                  : ", or set the cluster's post_lifetime_seconds."));
+      Instant now = Instant.now().truncatedTo(ChronoUnit.MILLIS);
+      fields.put("expires_at", now.plusSeconds(lifetimeSeconds).toString());
+    }
     return fields.removeNulls();
   }
 
@@ -169,12 +186,6 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
         paramLabel = "JSON",
         description = "What filters can test, as in '{\"price\": 80}'.")
     @Nullable String attributes;
-
-    @Option(
-        names = "--lifetime",
-        paramLabel = "SECONDS",
-        description = "After how long it expires. The cluster needs a store.")
-    @Nullable Integer lifetimeSeconds;
 
     @Option(
         names = "--replace",
@@ -207,15 +218,6 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
           "--ledger, --whole, --source, --max-withdrawals, --ignore-changes, --numbers and --texts"
               + " need --replace and a FILE.");
       require(!replace || resume == null, "With --replace, just run it again, without --resume.");
-      if (lifetimeSeconds != null) {
-        require(lifetimeSeconds > 0, "--lifetime must be above 0, got " + lifetimeSeconds + ".");
-        require(
-            file == null,
-            "--lifetime would make a FILE's rows differ at each load; give it a column expires_at,"
-                + " or set the cluster's post_lifetime_seconds.");
-        Instant now = Instant.now().truncatedTo(ChronoUnit.MILLIS);
-        fields.put("expires_at", now.plusSeconds(lifetimeSeconds).toString());
-      }
     }
   }
 

@@ -28,6 +28,7 @@ public enum WriteKind {
           "owner",
           "alert",
           "paused",
+          "expires_at",
           "data");
 
   private final String op = name().toLowerCase(Locale.ROOT);

@@ -2,6 +2,7 @@ package org.nearwatch.client;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param where for each attribute's name: a value, a list of values, a {@link Range}, an {@link
  *     AllOf} or a {@link NoneOf}
  * @param all each a keyword that a match must mention, or a list of which it must mention one
+ * @param expiresAt an RFC 3339 time, at which it ends
  * @param data anything that Jackson can write, in up to 1 KiB. It comes back in reads and alerts
  */
 public record Subscription(
@@ -35,7 +37,8 @@ public record Subscription(
     @Nullable Alerting alert,
     @Nullable Boolean paused,
     @Nullable Object data,
-    @Nullable SearchArea area) {
+    @Nullable SearchArea area,
+    @JsonProperty("expires_at") @Nullable String expiresAt) {
 
   /** The numbers between two ends, which are included. Either may be left out. */
   public record Range(@Nullable Number min, @Nullable Number max) {}
@@ -53,7 +56,7 @@ public record Subscription(
     keywords = Objects.requireNonNullElse(keywords, List.of());
   }
 
-  /** With no alerts, data or area. */
+  /** With no alerts, data, area or expiry. */
   public Subscription(
       @Nullable String key,
       double lat,
@@ -78,6 +81,7 @@ public record Subscription(
         none,
         existing,
         owner,
+        null,
         null,
         null,
         null,
@@ -153,6 +157,10 @@ public record Subscription(
     return with(options -> options.data = value);
   }
 
+  public Subscription expiringAt(Instant time) {
+    return with(options -> options.expiresAt = time.toString());
+  }
+
   private Subscription with(Consumer<Options> change) {
     var options = new Options();
     change.accept(options);
@@ -171,6 +179,7 @@ public record Subscription(
     @Nullable Boolean paused = paused();
     @Nullable Object data = data();
     @Nullable SearchArea area = area();
+    @Nullable String expiresAt = expiresAt();
 
     Subscription toSubscription() {
       return new Subscription(
@@ -188,7 +197,8 @@ public record Subscription(
           alert,
           paused,
           data,
-          area);
+          area,
+          expiresAt);
     }
   }
 }

@@ -25,8 +25,9 @@ public interface WatchListener {
   default void onHeldUp(long position) {}
 
   /**
-   * Nothing more will come for this id. The reason is {@code unsubscribed}, {@code lost} if an
-   * operator has given it up, or {@code unknown}. A lost one may have been unsubscribed before.
+   * Nothing more will come for this id. The reason is {@code unsubscribed}, {@code expired}, {@code
+   * lost} if an operator has given it up, or {@code unknown}. A lost one may have been unsubscribed
+   * before.
    */
   default void onEnd(String id, String reason) {}
 

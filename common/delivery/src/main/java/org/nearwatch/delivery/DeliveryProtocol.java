@@ -35,6 +35,7 @@ import org.nearwatch.core.wire.Format;
  *   FOUND     id subscribe result                 the answer to a READ
  *   GONE      id
  *   ENDED     id lost                             gone, and given up at that position; 0 if never
+ *   EXPIRED   id                                  gone by its expiry, which needs format level 3
  *   OTHER     id                                  another subscription has its position
  *   FULL      id                                  the matcher has no room for the request
  *   MARK                                          asks for a CREDIT
@@ -76,6 +77,7 @@ public final class DeliveryProtocol {
   public static final int OTHER = 27;
   public static final int ENDED = 28;
   public static final int GAINED = 29;
+  public static final int EXPIRED = 30;
 
   /** A flag of WATCH: its reader was being served, so it goes before those that start. */
   public static final int RESUMES = 1;

@@ -11,6 +11,7 @@ public interface EventSink {
   /** Why nothing more comes for a subscription. */
   enum Ending {
     UNSUBSCRIBED,
+    EXPIRED,
     LOST,
     UNKNOWN
   }

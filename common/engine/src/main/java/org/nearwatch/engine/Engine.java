@@ -307,6 +307,9 @@ public final class Engine {
     store.remove(record);
     store.subscriptions.revisedAt.remove(key.position());
     fates.unsubscribed(key, batch.position(pick));
+    if (Records.isExpiry(batch.array(pick), batch.offset(pick), batch.length(pick))) {
+      fates.expired(key.position());
+    }
     for (int term : terms) {
       summaries.noteDeparture(store, term);
     }

@@ -2,6 +2,7 @@ package org.nearwatch.engine;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
@@ -14,6 +15,8 @@ import org.nearwatch.core.wire.WireWriter;
 /**
  * How subscriptions ended of which the plan would say otherwise, since it knows losses only by
  * area. There are none until a group is given up, and then only of subscriptions older than that.
+ *
+ * <p>It also knows the last few that expired, for their streams. No snapshot has those.
  */
 public final class Fates {
   /** A subscription was unsubscribed at a position, or else given up there. */
@@ -22,7 +25,14 @@ public final class Fates {
   /** A fate, its key and its node in the tree. */
   private static final int FATE_BYTES = 112;
 
+  /** More than a few sweeps of the store end in one group. */
+  private static final int MOST_EXPIRED = 16_384;
+
+  /** An entry and its links, in a table that has just doubled. */
+  private static final int EXPIRED_BYTES = 44;
+
   private final Long2ObjectSortedMap<Fate> bySubscription = new Long2ObjectAVLTreeMap<>();
+  private final LongLinkedOpenHashSet expired = new LongLinkedOpenHashSet(0);
   private long notedThrough;
 
   Fates() {}
@@ -54,9 +64,21 @@ public final class Fates {
     }
   }
 
+  void expired(long subscription) {
+    expired.add(subscription);
+    if (expired.size() > MOST_EXPIRED) {
+      expired.removeFirstLong();
+    }
+  }
+
+  public boolean hasJustExpired(long subscription) {
+    return expired.contains(subscription);
+  }
+
   List<Fates> partition(int parts, ToIntFunction<SubscriptionKey> partOf) {
     List<Fates> shares = Stream.generate(Fates::new).limit(parts).toList();
     shares.forEach(share -> share.noteThrough(notedThrough));
+    shares.forEach(share -> share.expired.addAll(expired));
     bySubscription.values().forEach(fate -> shares.get(partOf.applyAsInt(fate.key())).add(fate));
     return shares;
   }
@@ -66,12 +88,13 @@ public final class Fates {
     for (Fates each : List.of(one, other)) {
       merged.noteThrough(each.notedThrough);
       each.bySubscription.values().forEach(merged::add);
+      each.expired.forEach((long subscription) -> merged.expired(subscription));
     }
     return merged;
   }
 
   long bytes() {
-    return (long) FATE_BYTES * bySubscription.size();
+    return (long) FATE_BYTES * bySubscription.size() + (long) EXPIRED_BYTES * expired.size();
   }
 
   void write(WireWriter out) {

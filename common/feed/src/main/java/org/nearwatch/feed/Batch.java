@@ -67,6 +67,7 @@ final class Batch {
           case PASSED_OVER -> Status.UNKNOWN;
           case STALE -> Status.STALE;
           case FENCED -> Status.FENCED;
+          case EXPIRED -> Status.EXPIRED;
         };
     long at = in.varlong();
     SubscriptionKey key = verdict.isInFeed() && isSubscribe(write) ? readKey(in, write, at) : null;

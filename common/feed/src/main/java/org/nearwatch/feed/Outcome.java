@@ -53,6 +53,8 @@ public record Outcome(
     FENCED,
     /** An edit with no key that could be a late repeat, and would undo a write. Nothing changed. */
     WITHHELD,
+    /** A new subscribe whose expiry has passed. Nothing was stored. */
+    EXPIRED,
     /** No leader answered in time. It may have been stored, or may yet be. */
     UNKNOWN
   }

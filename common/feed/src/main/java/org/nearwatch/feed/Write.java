@@ -186,11 +186,11 @@ public final class Write {
     return count;
   }
 
-  /** The same write of a post, and so a retry of this one, with another {@link #subject}. */
-  public Write withPost(byte[] post) {
-    var other = new Write(this, draft == null ? post : record, check);
-    other.draft = draft == null ? null : new Draft(draft.id, draft.name, post, draft.content);
-    other.secondAsk = secondAsk == null ? null : secondAsk.withPost(post);
+  /** The same write, and so a retry of this one, with another {@link #subject}. */
+  public Write withSubject(byte[] subject) {
+    var other = new Write(this, draft == null ? subject : record, check);
+    other.draft = draft == null ? null : new Draft(draft.id, draft.name, subject, draft.content);
+    other.secondAsk = secondAsk == null ? null : secondAsk.withSubject(subject);
     return other;
   }
 

@@ -67,7 +67,9 @@ public final class WriteProtocol {
      * It rests on an answer of the store that may no longer be true, or follows an edit that does.
      */
     STALE,
-    FENCED;
+    FENCED,
+    /** A new subscribe whose expiry has passed. */
+    EXPIRED;
 
     public boolean isInFeed() {
       return this == STORED || this == SAME_ATTEMPT || this == DUPLICATE;

@@ -8,11 +8,12 @@ import org.nearwatch.core.cluster.TimeOfDay;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.feed.Write;
 
 /**
  * Gives the cluster's lifetime to the posts that come with no expiry of their own, and marks those
- * whose time has passed, so that they enter no result.
+ * whose time has passed, so that they enter no result. It marks such subscribes too.
  */
 final class Expiries {
   static final String NO_TIME = "this gateway has yet to check its clock against another host's";
@@ -96,17 +97,20 @@ final class Expiries {
 
   private Write dated(Write write, long passedMillis, long lifeEndMillis) {
     byte[] record = write.subject();
-    if (Records.kind(record, 0) != Records.POST) {
+    if (Records.kind(record, 0) == Records.SUBSCRIBE
+        && SubscribeFacts.expiresAtMillis(record, 0) <= time.millis()) {
+      return write.withSubject(SubscribeFacts.expiring(record, SubscribeFacts.PASSED));
+    } else if (Records.kind(record, 0) != Records.POST) {
       return write;
     }
     long expiry = PostFacts.expiresAtMillis(record, 0);
     if (expiry <= passedMillis) {
       byte[] overdue = record.clone();
       PostFacts.setOverdue(overdue, 0, true);
-      return write.withPost(overdue);
+      return write.withSubject(overdue);
     }
     return expiry == PostFacts.NEVER && lifetimeMillis > 0
-        ? write.withPost(PostFacts.expiring(record, lifeEndMillis))
+        ? write.withSubject(PostFacts.expiring(record, lifeEndMillis))
         : write;
   }
 

@@ -573,7 +573,7 @@ class EditorTest {
     private Write withLifetime(Write write) {
       return lifeEndMillis == 0
           ? write
-          : write.withPost(PostFacts.expiring(write.subject(), lifeEndMillis));
+          : write.withSubject(PostFacts.expiring(write.subject(), lifeEndMillis));
     }
 
     private void append(List<Write> writes, Consumer<List<Outcome>> done) {

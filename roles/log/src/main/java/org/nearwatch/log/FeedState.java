@@ -459,6 +459,10 @@ final class FeedState {
               plan.hasStore()
                   && plan.level() >= Records.SEARCH_LEVEL
                   && storeStamped(key, check, digest, data, at, length, closed));
+      case Records.SUBSCRIBE ->
+          SubscribeFacts.expiresAtMillis(data, at) == SubscribeFacts.PASSED
+              ? Verdict.EXPIRED
+              : storedIf(storeStamped(key, check, digest, data, at, length, closed));
       default -> storedIf(storeStamped(key, check, digest, data, at, length, closed));
     };
   }

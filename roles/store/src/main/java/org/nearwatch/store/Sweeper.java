@@ -26,6 +26,7 @@ import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Shard;
 import org.nearwatch.core.plan.ShardCopies;
 import org.nearwatch.core.record.PostFacts;
+import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.feed.Edit;
 import org.nearwatch.feed.FeedWriter;
@@ -34,9 +35,10 @@ import org.nearwatch.storage.Stored;
 import org.nearwatch.store.index.Contents;
 
 /**
- * Writes the removes of posts that have expired, and of those whose id a later post has taken. Any
- * copy may, however often, since the log removes a post only once. The first live holder does, and
- * each other one steps in if a post stays due for long.
+ * Writes the removes of posts that have expired, and of those whose id a later post has taken, and
+ * the unsubscribes of searches that have expired. Any copy may, however often, since the log
+ * removes a post only once. The first live holder does, and each other one steps in if a post stays
+ * due for long.
  *
  * <p>It also ends a long rest of the feed with a sweep of nothing. The log never trims its last
  * tick, which may have a removed post's words.
@@ -187,14 +189,17 @@ final class Sweeper {
     }
   }
 
-  /** The removes of so many posts at most, by position. */
+  /** So many removes and unsubscribes at most, by the position of what they end. */
   private static SortedMap<Long, byte[]> due(
       Contents contents, long from, long time, int most, int enoughBytes) throws IOException {
     SortedMap<Long, byte[]> removes = new TreeMap<>();
     int[] bytes = {0};
     BiPredicate<Stored, Removal.Reason> add =
         (post, reason) -> {
-          byte[] remove = Removal.of(post.position(), post.record(), reason);
+          byte[] remove =
+              Records.kind(post.record(), 0) == Records.SUBSCRIBE
+                  ? Records.expiry(Records.key(post.record(), 0, post.position()))
+                  : Removal.of(post.position(), post.record(), reason);
           bytes[0] += removes.putIfAbsent(post.position(), remove) == null ? remove.length : 0;
           return removes.size() < most && bytes[0] < enoughBytes;
         };
@@ -205,15 +210,24 @@ final class Sweeper {
   }
 
   private void sweep(Round round, long readAt, SortedMap<Long, byte[]> removes) {
-    byte[] edit = Edit.sweep(readAt, List.copyOf(removes.values())).toRecord();
+    List<Write> writes = new ArrayList<>();
+    List<byte[]> ofPosts = new ArrayList<>();
+    for (byte[] record : removes.values()) {
+      if (record[0] == Records.REMOVE) {
+        ofPosts.add(record);
+      } else {
+        writes.add(new Write(record, null));
+      }
+    }
+    writes.add(new Write(Edit.sweep(readAt, ofPosts).toRecord(), null));
     round.writing =
         writer.append(
-            List.of(new Write(edit, null)),
+            writes,
             outcomes -> {
               round.writing = false;
-              if (outcomes.getFirst().isInFeed()) {
+              if (outcomes.getLast().isInFeed()) {
                 sweeps++;
-                round.sweptAt = outcomes.getFirst().position();
+                round.sweptAt = outcomes.getLast().position();
               }
             });
   }
@@ -223,7 +237,7 @@ final class Sweeper {
     if (rounds.values().stream().anyMatch(Round::isLate)) {
       status.trouble(
           Trouble.Harm.LATE,
-          "posts that have expired, or have been replaced, are removed over 2 s late");
+          "posts and searches that have expired, or have been replaced, are removed over 2 s late");
     }
   }
 }

@@ -9,9 +9,12 @@ import org.junit.jupiter.api.Test;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.record.PostFacts;
+import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
+import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.feed.Write;
 import org.nearwatch.log.SimLog;
+import org.nearwatch.storage.Listing;
 import org.nearwatch.storage.Stored;
 
 class SweepTest {
@@ -29,6 +32,36 @@ class SweepTest {
     rig.world.runFor(3000);
     assertThat(rig.swept).containsExactly(Removal.Reason.EXPIRED);
     assertThat(live(rig, "sofa")).isEmpty();
+  }
+
+  @Test
+  void aSearchEndsAtItsExpiryFromATailOrASegmentAndNoOtherDoes() {
+    Rig rig = whole("a");
+    long expiry = rig.wallMillis() + 60_000;
+    long stored = subscribe(rig, expiry);
+    long lasting = subscribe(rig, expiry + YEAR_MILLIS);
+    rig.await("a checkpoint", () -> rig.status("s0").durablePosition() >= lasting);
+    rig.restartOn("s0", rig.machine("s0").disk());
+    rig.world.runFor(expiry - rig.wallMillis() - 1000);
+    long fresh = subscribe(rig, expiry);
+    rig.world.runFor(expiry - rig.wallMillis() - 50);
+    assertThat(subscribes(rig, fresh)).contains(stored, lasting, fresh);
+
+    rig.world.runFor(550);
+
+    assertThat(subscribes(rig, fresh)).contains(lasting).doesNotContain(stored, fresh);
+  }
+
+  private static long subscribe(Rig rig, long expiry) {
+    var facts = SubscribeFacts.plain(1, /* existing= */ false, 1);
+    byte[] search = Records.subscribe(0, 0, 1, new byte[] {'a'}, facts, new byte[1]);
+    var write = new Write(SubscribeFacts.expiring(search, expiry), null);
+    return rig.log.append(List.of(write)).getFirst().position();
+  }
+
+  private static List<Long> subscribes(Rig rig, long through) {
+    Rig.Heard<Listing> heard = rig.call(reply -> rig.client.list(null, 0, through, 1000, reply));
+    return heard.answer.subscribes().stream().map(Stored::position).toList();
   }
 
   @Test

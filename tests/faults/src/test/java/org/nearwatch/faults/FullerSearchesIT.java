@@ -3,13 +3,18 @@ package org.nearwatch.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.nearwatch.faults.Programs.run;
 
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Areas, lists and alternatives on real nodes, through fills, restarts and a restore. */
+/** Areas, lists, alternatives and expiry on real nodes, through fills, restarts and a restore. */
 class FullerSearchesIT {
   private int keys;
 
@@ -53,6 +58,46 @@ class FullerSearchesIT {
       assertResults(cluster, searches, "p12", "p13");
       put(cluster, "corner", 1, "leather couch", "[\"lift\", 2]", "s2");
       assertResults(cluster, searches, "corner", "p12");
+    }
+  }
+
+  @Test
+  void aSearchThatExpiresEndsItsStreamAndOnlyARetryMayNameThatTime() throws Exception {
+    try (var cluster = Cluster.start("expiring", Cluster.SMALLEST)) {
+      cluster.awaitHealthy();
+      Instant time = Instant.now().plusSeconds(15);
+      String body =
+          """
+          {"key": "first", "lat": 0, "lon": 0, "k": 1, "keywords": ["sofa"], "expires_at": "%s"}\
+          """
+              .formatted(time);
+      String id = cluster.insist("POST", "/v1/subscriptions", body).path("id").asText();
+      String path = "/v1/subscriptions/" + id;
+      assertThat(cluster.insist("GET", path, "").path("expires_at").asText())
+          .isEqualTo(time.toString());
+
+      assertThat(endOf(cluster.urls.getFirst().resolve(path + "/events"))).contains("\"expired\"");
+
+      assertThat(Instant.now()).isAfterOrEqualTo(time);
+      assertThat(cluster.answer("GET", path, "").statusCode()).isEqualTo(410);
+      assertThat(cluster.insist("POST", "/v1/subscriptions", body).path("id").asText())
+          .isEqualTo(id);
+      assertThat(cluster.answer("POST", "/v1/subscriptions", body.replace("first", "new")).body())
+          .contains("400", "expires_at");
+    }
+  }
+
+  private static String endOf(URI events) throws Exception {
+    HttpClient client = HttpClient.newHttpClient();
+    try {
+      return client
+          .send(HttpRequest.newBuilder(events).build(), HttpResponse.BodyHandlers.ofLines())
+          .body()
+          .filter(line -> line.contains("\"reason\""))
+          .findFirst()
+          .orElseThrow();
+    } finally {
+      client.shutdownNow();
     }
   }
 

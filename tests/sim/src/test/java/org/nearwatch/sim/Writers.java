@@ -248,7 +248,7 @@ final class Writers {
           // writers.
           sent.answered |= dice.oneIn(2);
         }
-        case CONFLICT -> {
+        case CONFLICT, EXPIRED -> {
           WRITES_ARE_STORED_ONCE.require(sent.rival != null, () -> "a conflict with no rival");
           refused(sent);
         }

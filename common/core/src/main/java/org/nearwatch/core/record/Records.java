@@ -16,7 +16,7 @@ import org.nearwatch.core.wire.WireWriter;
  *   post         kind  lat  lon  wordsLength:2  words  [facts]  body
  *   long post    kind  lat  lon  0xffff  line feed  wordsLength:4  words  [facts]  body
  *   subscribe    kind  lat  lon  anchor  lane  group  k:1  wordsLength:2  words  [facts]  body
- *   unsubscribe  kind  lat  lon  anchor  lane  group  subscription's position:8
+ *   unsubscribe  kind  lat  lon  anchor  lane  group  subscription's position:8  [1 if it expired]
  *   respell      as a subscribe to the end of the words, with k 0, then subscription's position:8
  *   revise       as an unsubscribe, then see {@link Revision}
  *   plan         kind  a PlanChange
@@ -93,6 +93,7 @@ public final class Records {
   /** Set in the first byte of a body that goes on with a varint length and the write's id. */
   public static final int BODY_HAS_ID = 1;
 
+  private static final int EXPIRED = 1;
   private static final int HAS_FACTS = 0x40;
   private static final int WIDE_FACTS = 0xffff;
   private static final int LAT = 1;
@@ -195,6 +196,16 @@ public final class Records {
     WireWriter out = new WireWriter(UNSUBSCRIBE_LENGTH);
     out.u8(UNSUBSCRIBE).i32(key.latE7()).i32(key.lonE7()).i32(key.anchor()).u16(key.lane());
     return out.i32(0).i64(key.position()).array();
+  }
+
+  /** The unsubscribe of one whose time has come, from {@link #SEARCH_LEVEL}. */
+  public static byte[] expiry(SubscriptionKey key) {
+    return new WireWriter().raw(unsubscribe(key), 0, UNSUBSCRIBE_LENGTH).u8(EXPIRED).toBytes();
+  }
+
+  /** Whether an unsubscribe is an {@link #expiry}. */
+  public static boolean isExpiry(byte[] data, int at, int length) {
+    return length == UNSUBSCRIBE_LENGTH + 1 && data[at + UNSUBSCRIBE_LENGTH] == EXPIRED;
   }
 
   public static byte[] respell(SubscriptionKey key, byte[] spellings) {
@@ -360,7 +371,8 @@ public final class Records {
               isSubscribe(data, at, length, MAX_TERMS)
                   && factsFit(data, at, length)
                   && SubscribeFacts.areSound(data, at);
-          case UNSUBSCRIBE -> length == UNSUBSCRIBE_LENGTH && hasPlace(data, at);
+          case UNSUBSCRIBE ->
+              (length == UNSUBSCRIBE_LENGTH || isExpiry(data, at, length)) && hasPlace(data, at);
           case RESPELL -> isRespell(data, at, length);
           case REVISE -> Revision.isSound(data, at, length);
           case REMOVE -> isWorded(data, at, length) && Removal.isSound(data, at, length);

@@ -2,6 +2,7 @@ package org.nearwatch.core.record;
 
 import java.util.Arrays;
 import org.nearwatch.core.geo.Sphere;
+import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
@@ -35,6 +36,12 @@ public record SubscribeFacts(
   /** A result and its spares have at most so many places. */
   public static final int MAX_PLACES = 32;
 
+  /**
+   * The expiry of a subscribe whose own had passed when a gateway took it. The log stores no such
+   * record, but still knows it for a retry.
+   */
+  public static final long PASSED = Long.MIN_VALUE;
+
   private static final int EXISTING = 1;
   private static final int CAPPED = 2;
   private static final int TAGGED = 4;
@@ -67,15 +74,36 @@ public record SubscribeFacts(
    */
   public static byte[] withSpares(byte[] subscribe, byte[] words, int keywords) {
     return with(
-        subscribe, words, keywords, of(subscribe, 0).all, sparesFor(Records.k(subscribe, 0)));
+        subscribe,
+        words,
+        keywords,
+        of(subscribe, 0).all,
+        sparesFor(Records.k(subscribe, 0)),
+        tags(subscribe, 0));
   }
 
   /** A subscribe with other words. */
   public static byte[] withWords(byte[] subscribe, SpelledWords words) {
-    return with(subscribe, words.toBytes(), words.keywords(), words.all(), spares(subscribe, 0));
+    return with(
+        subscribe,
+        words.toBytes(),
+        words.keywords(),
+        words.all(),
+        spares(subscribe, 0),
+        tags(subscribe, 0));
   }
 
-  private static byte[] with(byte[] subscribe, byte[] words, int keywords, int[] all, int spares) {
+  /** A subscribe with another expiry. */
+  public static byte[] expiring(byte[] subscribe, long millis) {
+    SubscribeFacts old = of(subscribe, 0);
+    byte[] words =
+        Arrays.copyOfRange(
+            subscribe, Records.wordsFrom(subscribe, 0), Records.wordsTo(subscribe, 0));
+    return with(subscribe, words, old.keywords, old.all, old.spares, old.tags.expiring(millis));
+  }
+
+  private static byte[] with(
+      byte[] subscribe, byte[] words, int keywords, int[] all, int spares, Tags tags) {
     SubscribeFacts old = of(subscribe, 0);
     SubscriptionKey key = Records.key(subscribe, 0, 0);
     int k = Records.k(subscribe, 0);
@@ -86,7 +114,7 @@ public record SubscribeFacts(
             k,
             words,
             new SubscribeFacts(
-                spares, old.existing, old.cap, keywords, all, old.owner, old.where, old.tags),
+                spares, old.existing, old.cap, keywords, all, old.owner, old.where, tags),
             Arrays.copyOfRange(subscribe, Records.bodyFrom(subscribe, 0), subscribe.length));
     Records.stamp(spared, 0, key.anchor(), key.lane(), Records.group(subscribe, 0));
     return spared;
@@ -143,11 +171,20 @@ public record SubscribeFacts(
 
   /** Whether posts alert it just now. */
   public static boolean alerts(byte[] data, int at) {
-    if (!Records.hasFacts(data, at) || (data[Records.factsFrom(data, at)] & TAGGED) == 0) {
-      return false;
-    }
-    Tags tags = of(data, at).tags;
+    Tags tags = tags(data, at);
     return tags.has(Tags.Tag.ALERT) && !tags.has(Tags.Tag.PAUSED);
+  }
+
+  /** {@link PostFacts#NEVER}, {@link #PASSED}, or the time of day from which it may be ended. */
+  public static long expiresAtMillis(byte[] data, int at) {
+    byte[] millis = tags(data, at).get(Tags.Tag.EXPIRY);
+    return millis == null ? PostFacts.NEVER : Bytes.getLong(millis, 0);
+  }
+
+  private static Tags tags(byte[] data, int at) {
+    return (Records.hasFacts(data, at) && (data[Records.factsFrom(data, at)] & TAGGED) != 0)
+        ? of(data, at).tags
+        : Tags.NONE;
   }
 
   /** Whether it was made for a feed with a store, or else for one with none. */

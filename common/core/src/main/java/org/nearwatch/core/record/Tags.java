@@ -27,7 +27,9 @@ public final class Tags {
     /** Its alerts are off. There are no bytes. */
     PAUSED,
     /** The caller's own JSON. */
-    DATA
+    DATA,
+    /** The time of day from which it may be ended, in milliseconds: eight bytes. */
+    EXPIRY
   }
 
   public static final Tags NONE = new Tags(new EnumMap<>(Tag.class));
@@ -46,6 +48,10 @@ public final class Tags {
     more.putAll(fields);
     more.put(tag, bytes);
     return new Tags(more);
+  }
+
+  public Tags expiring(long millis) {
+    return with(Tag.EXPIRY, new WireWriter().i64(millis).toBytes());
   }
 
   public boolean isEmpty() {
@@ -75,6 +81,9 @@ public final class Tags {
       }
       fields.put(KNOWN[number - 1], in.bytes());
       last = number;
+    }
+    if (fields.containsKey(Tag.EXPIRY) && fields.get(Tag.EXPIRY).length != Long.BYTES) {
+      throw new MalformedException("an expiry has another length than a time's");
     }
     return new Tags(fields);
   }

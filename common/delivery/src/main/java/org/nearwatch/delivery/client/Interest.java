@@ -53,6 +53,11 @@ abstract class Interest implements WarmedMap.Value {
 
   abstract void gone(Cut cut);
 
+  /** It is gone, since its time had come. */
+  void expired(Cut cut) {
+    ended(cut, 0);
+  }
+
   /** The log lost its subscribe, and gave the position to another. */
   final void displaced(Cut cut) {
     ended(cut, key.position());

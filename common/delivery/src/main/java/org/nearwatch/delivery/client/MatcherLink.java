@@ -178,6 +178,7 @@ final class MatcherLink implements LinkHandler {
           long lostAt = in.varlong();
           tell(interest, (ended, at) -> ended.ended(at, lostAt));
         }
+        case DeliveryProtocol.EXPIRED -> tell(asked.remove(in.varlong()), Interest::expired);
         case DeliveryProtocol.OTHER -> tell(asked.remove(in.varlong()), Interest::displaced);
         case DeliveryProtocol.MARK -> creditAfterTurns();
         case DeliveryProtocol.FULL -> {

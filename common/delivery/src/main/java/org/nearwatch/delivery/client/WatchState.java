@@ -284,6 +284,11 @@ final class WatchState extends Interest {
     end(cut, lostAt > 0 ? Ending.LOST : Ending.UNSUBSCRIBED);
   }
 
+  @Override
+  void expired(Cut cut) {
+    end(cut, Ending.EXPIRED);
+  }
+
   void end(Cut cut, Ending ending) {
     put(Whole.end(ending, cut.tick(), cut.position()), cut);
     heard(cut, State.ENDED);

@@ -271,7 +271,9 @@ final class FrameWriter {
 
   private void gone(Request request, long before) {
     Fates.Fate fate = request.copy.engine.fates().of(request.subscription);
-    if (fate == null || fate.key().check() != request.check) {
+    if (request.copy.engine.fates().hasJustExpired(request.subscription)) {
+      mark(DeliveryProtocol.EXPIRED, request, before);
+    } else if (fate == null || fate.key().check() != request.check) {
       mark(DeliveryProtocol.GONE, request, before);
     } else {
       cut(request.copy, before);

@@ -33,6 +33,8 @@ public final class Answers {
               409, name + " was used before with other content; a retry must repeat it unchanged");
       case FENCED -> fenced(outcome.position());
       case WITHHELD -> withheld(outcome.position());
+      case EXPIRED ->
+          Problem.invalid("expires_at of a subscription must be a time that has not passed");
       case REJECTED ->
           Problem.unavailable("no matcher takes subscriptions yet; nothing was stored");
       case REFUSED -> Problem.busy(outcome.reason());

@@ -116,6 +116,7 @@ public final class Events {
     out.raw(
         switch (lost.get(index) ? EventSink.Ending.LOST : reason) {
           case UNSUBSCRIBED -> ",\"reason\":\"unsubscribed\"}\n\n";
+          case EXPIRED -> ",\"reason\":\"expired\"}\n\n";
           case LOST ->
               ",\"reason\":\"lost\",\"detail\":\"it may have been unsubscribed before the loss;"
                   + " subscribe again only if it is still wanted\"}\n\n";

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.geo.Area;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.ImpliedKeywords;
+import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.Tags;
@@ -109,6 +110,12 @@ final class FilterFields {
           default -> throw new IllegalStateException("no rule reads the field " + field);
         };
     given.put(field, json);
+  }
+
+  /** Takes an expiry that was read as a post's, since a line's kind may come after it. */
+  void expire(PostFacts read) {
+    given.put("expires_at", '"' + read.expiresAt() + '"');
+    tags = tags.expiring(read.expiresAtMillis());
   }
 
   private String distance(ObjectReader value) throws IOException {

@@ -25,6 +25,7 @@ public enum Op {
       "owner",
       "alert",
       "paused",
+      "expires_at",
       "data"),
   UNSUBSCRIBE("id");
 

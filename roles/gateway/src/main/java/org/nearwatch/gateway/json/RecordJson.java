@@ -58,7 +58,9 @@ public final class RecordJson {
       out.raw(",\"id\":\"").raw(seal.idOf(Records.key(record, at, position)));
       out.raw("\",\"position\":").number(position);
     }
-    if (kind == Records.SUBSCRIBE) {
+    if (kind == Records.UNSUBSCRIBE && Records.isExpiry(record, at, length)) {
+      out.raw(",\"reason\":\"expired\"");
+    } else if (kind == Records.SUBSCRIBE) {
       var body = new RecordBody(record, at, length);
       if (!body.name.isEmpty()) {
         body.name.appendTo(out.raw(",\"key\":\"")).raw('"');

@@ -339,6 +339,9 @@ public final class WriteParser {
     byte[] ownData = data.toBytes();
     byte[] folded = finishWords();
     byte[] name = storedName(key);
+    if (postFields.expires()) {
+      filters.expire(postFields.facts());
+    }
     filters.show(data.clear());
     byte[] encoded = encodeBody(folded);
     int spares = cluster.hasStore() ? SubscribeFacts.sparesFor(k) : 0;
@@ -377,6 +380,8 @@ public final class WriteParser {
     String fuller = filters.fuller();
     if (filters.alerts() || filters.isPaused()) {
       cluster.requireSearches(filters.alerts() ? "alert" : "paused");
+    } else if (postFields.expires()) {
+      cluster.requireSearches("a subscription's expires_at");
     } else if (fuller != null || ownBytes > Limits.WRITE_BYTES) {
       cluster.requireSearches(fuller == null ? "a subscription of over 16 KiB" : fuller);
     } else if (data.size() > 0 || !hasKeywords) {

@@ -196,7 +196,7 @@ class OptionalFieldsTest {
   void aRetryIsKnownWhateverTheOrderOfItsFieldsAndTheClustersExpiry() {
     Write first = post(",\"attributes\":{\"a\":1,\"b\":2}");
     Write sent = post(",\"attributes\":{\"b\":2,\"a\":1}");
-    Write again = sent.withPost(PostFacts.expiring(sent.record(), 5000));
+    Write again = sent.withSubject(PostFacts.expiring(sent.record(), 5000));
     Write other = post(",\"attributes\":{\"b\":2,\"a\":3}");
 
     assertThat(PostFacts.expiresAtMillis(again.record(), 0)).isEqualTo(5000);

@@ -411,8 +411,8 @@ public final class Contents {
   }
 
   /**
-   * Gives the live posts whose expiry is no later than a time of day, for as long as the visitor
-   * says true, and says whether it always did. A damaged one holds up no others.
+   * Gives the live posts and subscribes whose expiry is no later than a time of day, for as long as
+   * the visitor says true, and says whether it always did. A damaged one holds up no others.
    */
   public boolean visitExpired(long wallMillis, Predicate<Stored> visitor) throws IOException {
     return visitExpired(Long.MIN_VALUE, wallMillis, visitor);
@@ -443,7 +443,7 @@ public final class Contents {
     return through[0];
   }
 
-  /** The post that leaves when a doc expires, unless it was renewed since or cannot be read. */
+  /** What leaves when a doc expires, unless it was renewed since or cannot be read. */
   private @Nullable Stored expiringWith(Run run, int doc) throws IOException {
     if (!renewals.expiryHolds(run, doc)) {
       return null;
@@ -452,7 +452,10 @@ public final class Contents {
     if (run.kind(doc) == Records.NOTE) {
       return postIfSound(record == null ? renewals.postByKey(run, doc) : Renewal.post(record, 0));
     }
-    return record == null ? standInAt(run.position(doc)) : new Stored(run.position(doc), record);
+    if (record != null) {
+      return new Stored(run.position(doc), record);
+    }
+    return run.kind(doc) == Records.POST ? standInAt(run.position(doc)) : null;
   }
 
   private @Nullable Stored postIfSound(long position) throws IOException {

@@ -12,7 +12,7 @@ enum Key {
   POSITION,
   /** The hash of a post's id, or of the position that a note names; or {@link #ALERTING}. */
   ID,
-  /** The time of day at which a post or a renewal expires. */
+  /** The time of day at which a post, a renewal or a subscribe expires. */
   EXPIRY,
   /** The hash of a subscribe's owner. */
   OWNER,
@@ -40,7 +40,8 @@ enum Key {
           isPost
               ? hash(Records.id(record, 0, record.length))
               : SubscribeFacts.alerts(record, 0) ? ALERTING : NONE;
-      case EXPIRY -> isPost ? PostFacts.expiresAtMillis(record, 0) : NONE;
+      case EXPIRY ->
+          isPost ? PostFacts.expiresAtMillis(record, 0) : SubscribeFacts.expiresAtMillis(record, 0);
       case OWNER -> isPost ? NONE : hash(SubscribeFacts.of(record, 0).owner());
       case SUBSCRIBE -> isPost ? NONE : position;
       case PIN -> isPost ? NONE : PinScan.keyOf(Records.key(record, 0, position));
@@ -57,7 +58,7 @@ enum Key {
     };
   }
 
-  /** Whether a record of this kind can have it. */
+  /** Whether a record of this kind can have it. A subscribe's expiry is known otherwise. */
   boolean fits(byte kind) {
     return switch (this) {
       case POSITION, ID -> true;

@@ -68,8 +68,8 @@ final class Tail extends Run {
     }
     if (Records.kind(record, 0) != Records.SUBSCRIBE) {
       own.ids.add(Long.hashCode(keys(Key.ID).getLong(doc)), doc);
-      firstExpiry = Math.min(firstExpiry, keys(Key.EXPIRY).getLong(doc));
     }
+    firstExpiry = Math.min(firstExpiry, keys(Key.EXPIRY).getLong(doc));
     hasRenewals |= kindOf(record, 0) == Records.NOTE;
   }
 
