@@ -733,3 +733,4 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [a-day-of-feed](a-day-of-feed.md): What thousands of files cost a log node's start.
 - [alert-output](alert-output.md): How searches that match everything are kept from delaying everyone's alerts.
 - [expiring-searches](expiring-searches.md): The sweep ends a search; how streams learn why; a passed time that may be a retry.
+- [sleeping-subscriptions](sleeping-subscriptions.md): Unwatched results are not kept up; how copies agree on who is watched; newcomers.

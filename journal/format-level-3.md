@@ -31,6 +31,6 @@ New tags are added at the end of `Tags.Tag`, at this level until it is released:
 |---|---|---|
 | Kind 13 | An unsubscribe's, with the first pin, anchor, lane, group and target. It [was built](bug-old-spellings.md#subscriptions-in-a-running-store) with a whole subscribe after that, and no tags | A change of one subscription. Pausing is such an edit |
 | An unsubscribe with `Tags` after it | An unsubscribe's | An expiry. It [was built](expiring-searches.md) with one byte for the reason. Every role then ends the subscription as it does today |
-| Kind 14 | A widen's: the group, and then a list of targets | Sleep, which comes for many subscriptions at once. Use kind 13 if one at a time proves enough |
+| Kind 14 | A widen's: the group, and then a list of targets | Sleep. It [was built](sleeping-subscriptions.md), with kind 15 for keeps |
 
 The log stamps the group into the first two as it does into an unsubscribe, so routers still need no tree.

@@ -38,6 +38,11 @@ final class LocalCluster implements AutoCloseable {
         description = "Its store nodes (3 or 4 for the shapes with a store, or else none).")
     int stores;
 
+    @Option(
+        names = "--all-awake",
+        description = "Lets none of its subscriptions sleep, as if /v1/changes had readers.")
+    boolean allAwake;
+
     @Option(names = "--port", description = "Its first port (as for up).")
     @Nullable Integer port;
 
@@ -75,6 +80,9 @@ final class LocalCluster implements AutoCloseable {
     command.add("--routers=" + options.routers);
     command.add("--gateways=" + options.gateways);
     command.add("--stores=" + options.stores);
+    if (options.allAwake) {
+      command.add("--set=awake_seconds=0");
+    }
     if (options.port != null) {
       command.add("--port=" + options.port);
     }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
+import org.nearwatch.core.record.Roll;
 import org.nearwatch.core.record.StandIn;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.wire.MalformedException;
@@ -71,6 +72,8 @@ public final class Engine {
     this.tuning = tuning;
     this.store = store;
     this.lastPosition = lastPosition;
+    // One with sleepers most likely is, and must not first queue a want for each.
+    judge.usage.setLazy(sleepers() > 0);
     noteAllWants();
   }
 
@@ -192,6 +195,12 @@ public final class Engine {
         case Records.UNSUBSCRIBE -> departures |= unsubscribe(batch, pick);
         case Records.WIDEN, Records.FILL -> new Refills(store, judge, summaries).apply(batch, pick);
         case Records.REVISE -> new Revisions(store, judge, summaries).apply(batch, pick);
+        case Records.SLEEP, Records.KEEP ->
+            departures |=
+                new Sleeps(store, judge, summaries)
+                    .apply(
+                        batch.position(pick),
+                        Roll.read(batch.array(pick), batch.offset(pick), batch.length(pick)));
         default -> {}
       }
     }
@@ -269,6 +278,7 @@ public final class Engine {
     }
     summaries.noteWidened(store, page(record), Arena.at(record));
     batch.keep(pick);
+    judge.usage.arrives(batch.position(pick));
     arrivals++;
   }
 
@@ -381,8 +391,12 @@ public final class Engine {
   /** What a subscription wants now, if it is here and wants anything. */
   public @Nullable Want want(long subscription) {
     int record = store.subscriptions.find(subscription);
-    return record != Blocks.NONE && Wants.isWanting(page(record), Arena.at(record))
-        ? Want.of(store, page(record), Arena.at(record))
+    return record != Blocks.NONE && judge.reaches.wants.isWanting(page(record), Arena.at(record))
+        ? Want.of(
+            store,
+            page(record),
+            Arena.at(record),
+            judge.reaches.wants.isDormant(page(record), Arena.at(record)))
         : null;
   }
 
@@ -390,6 +404,60 @@ public final class Engine {
   public byte[] subscribeOf(long subscription) {
     int record = store.subscriptions.find(subscription);
     return store.subscribeOf(page(record), Arena.at(record));
+  }
+
+  /**
+   * While it is lazy, a subscription that is asleep or has nothing sure is <em>dormant</em>: it
+   * wants nothing unless it is watched. Otherwise every sleeper wants to wake. A new engine is lazy
+   * if it has sleepers.
+   */
+  public void setLazy(boolean on) {
+    if (on != judge.usage.isLazy()) {
+      judge.usage.setLazy(on);
+      judge.reaches.wants.clear();
+      noteAllWants();
+    }
+  }
+
+  public Usage usage() {
+    return judge.usage;
+  }
+
+  /** Whether a subscription is here, and is short until somebody watches it. */
+  public boolean isDormant(long subscription) {
+    int record = store.subscriptions.find(subscription);
+    return record != Blocks.NONE && judge.reaches.wants.isDormant(page(record), Arena.at(record));
+  }
+
+  /** How many subscriptions are asleep. They are short, but not among the {@link #shortCount}. */
+  public int sleepers() {
+    return store.subscriptions.sleepers();
+  }
+
+  /** Subscriptions put to sleep. */
+  public long sleeps() {
+    return judge.sleeps;
+  }
+
+  /** Sleepers woken. */
+  public long wakes() {
+    return judge.wakes;
+  }
+
+  /** Visits those that are not asleep. It reads only the heads of the others. */
+  public void forEachAwake(Consumer<SubscriptionView> visitor) {
+    Subscriptions all = store.subscriptions;
+    SubscriptionView view = new SubscriptionView(all);
+    all.byPosition.forEachWarmed(
+        all.arena,
+        Subscriptions.HEAD_BYTES,
+        0,
+        sleepers() == size() ? 0 : size(),
+        record -> {
+          if (!Subscriptions.isAsleep(page(record), Arena.at(record))) {
+            visitor.accept(view.moveTo(record));
+          }
+        });
   }
 
   /** Makes {@link #drainWants} give every want again. It reads all subscriptions. */
@@ -473,6 +541,7 @@ public final class Engine {
     if (record != Blocks.NONE) {
       Subscriptions.set(page(record), Arena.at(record), Subscriptions.WATCHED, on);
       if (on) {
+        judge.usage.isWatched(subscription);
         judge.reaches.wants.note(page(record), Arena.at(record));
       }
     }

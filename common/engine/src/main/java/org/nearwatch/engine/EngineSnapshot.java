@@ -29,7 +29,7 @@ import org.nearwatch.core.wire.WireWriter;
 record EngineSnapshot(Store store, long lastPosition, Fates fates) {
   /**
    * Versions before 3 end before the fates, and those before 4 have no extras. Only an engine that
-   * has revisions writes version 5.
+   * has met revisions or sleep writes version 5.
    */
   private static final Format FORMAT =
       new Format("engine snapshot", 4).raisedAt(Records.SEARCH_LEVEL);
@@ -39,11 +39,9 @@ record EngineSnapshot(Store store, long lastPosition, Fates fates) {
 
   /** Returns what {@link Engine#referencedPositions} would, from the same pass. */
   long[] write(WireWriter out) {
+    boolean isFormer = store.subscriptions.suitFormerReleases();
     Long2LongMap revisedAt = store.subscriptions.revisedAt;
-    FORMAT
-        .at(revisedAt.isEmpty() ? FormatLevel.FIRST : Records.SEARCH_LEVEL)
-        .write(out)
-        .varint(lastPosition);
+    FORMAT.at(isFormer ? FormatLevel.FIRST : Records.SEARCH_LEVEL).write(out).varint(lastPosition);
     Dictionary.write(out, store.index);
     out.varint(store.size());
     Arena arena = store.subscriptions.arena;
@@ -59,7 +57,7 @@ record EngineSnapshot(Store store, long lastPosition, Fates fates) {
           SnapshotExtras.writeTail(page, at, out);
         });
     fates.write(out);
-    if (!revisedAt.isEmpty()) {
+    if (!isFormer) {
       out.varint(revisedAt.size());
       revisedAt.forEach((subscription, version) -> out.varint(subscription).varint(version));
     }
@@ -129,6 +127,10 @@ record EngineSnapshot(Store store, long lastPosition, Fates fates) {
         version < 4 ? SnapshotExtras.NONE : SnapshotExtras.readHead(in, position, k, fields);
     int most = Filters.dividesWords(extras.filters()) ? Records.MAX_TERMS : Records.MAX_SPELLINGS;
     require(fields <= most, position, "bad keywords");
+    require(
+        terms.length > 0 || extras.spares() == 0 || fields > 0,
+        position,
+        "a sleeper with no words");
     long after = extras.existing() ? 0 : position;
     int filled = in.u8();
     int entries = in.skip(filled * SnapshotEntries.BYTES);
@@ -157,7 +159,7 @@ record EngineSnapshot(Store store, long lastPosition, Fates fates) {
     }
     Subscriptions.spell(page, at, data, words, length);
     SnapshotEntries.read(data, entries, filled, page, at);
-    extras.readTail(in, page, at, lastPosition);
+    extras.readTail(in, into, page, at, lastPosition);
     return record;
   }
 

@@ -68,13 +68,13 @@ final class Filters {
     return sound && used <= fields && count <= Records.MAX_DEMANDS;
   }
 
-  /** The distinct terms of a record's {@code all} and {@code none}. */
+  /** The distinct terms of a record's {@code all} and {@code none}. A sleeper has none. */
   static int[] terms(byte[] page, int at) {
     int keywords =
         Subscriptions.has(page, at, Subscriptions.FILTERED)
             ? page[Subscriptions.filtersFrom(page, at)]
             : 0;
-    if (keywords == 0) {
+    if (keywords == 0 || Subscriptions.isAsleep(page, at)) {
       return NO_TERMS;
     }
     IntArrayList terms = new IntArrayList(2);

@@ -24,6 +24,7 @@ final class Judge {
   private static final int SPECIAL = Subscriptions.SPELLED | Subscriptions.FILTERED;
 
   final WatchedChanges changes = new WatchedChanges();
+  final Usage usage = new Usage();
   final Reaches reaches = new Reaches(this);
   Trail.@Nullable Recorder trail;
   long candidates;
@@ -31,6 +32,8 @@ final class Judge {
   long removals;
   long filterTests;
   long gated;
+  long sleeps;
+  long wakes;
 
   /**
    * Offers a post to the subscription at {@code page[at]}. With {@link Subscriptions#EXISTING}, the

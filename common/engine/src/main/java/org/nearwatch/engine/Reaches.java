@@ -16,7 +16,9 @@ import org.nearwatch.core.record.RecordBatch;
  * end.
  */
 final class Reaches {
-  final Wants wants = new Wants();
+  final Wants wants;
+
+  /** But for the sleepers, which may be nearly all. */
   final Shorts shorts = new Shorts();
 
   /** The end of the tick that is being applied. */
@@ -32,6 +34,7 @@ final class Reaches {
 
   Reaches(Judge judge) {
     this.judge = judge;
+    wants = new Wants(judge.usage);
   }
 
   /** A tick may come in several batches, and is begun with each. */
@@ -77,7 +80,7 @@ final class Reaches {
   /** Takes note of what a record waits for, as when it has been loaded. */
   void enrol(byte[] page, int at) {
     wants.note(page, at);
-    if (Subscriptions.has(page, at, Subscriptions.SHORT)) {
+    if (Subscriptions.has(page, at, Subscriptions.SHORT) && !Subscriptions.isAsleep(page, at)) {
       shorts.set(Subscriptions.position(page, at), true);
     }
   }

@@ -13,13 +13,13 @@ import org.nearwatch.core.record.Widen;
 record Refills(Store store, Judge judge, Summaries summaries) {
   void apply(RecordBatch batch, int i) {
     if (batch.kind(i) == Records.WIDEN) {
-      widen(batch.position(i), Widen.read(batch.array(i), batch.offset(i), batch.length(i)));
+      widen(batch, batch.position(i), Widen.read(batch.array(i), batch.offset(i), batch.length(i)));
     } else {
       fill(batch.position(i), Fill.read(batch.array(i), batch.offset(i), batch.length(i)));
     }
   }
 
-  private void widen(long position, Widen widen) {
+  private void widen(RecordBatch batch, long position, Widen widen) {
     for (Widen.Entry entry : widen.entries()) {
       int record = findSpared(entry.subscription());
       if (record == Blocks.NONE || isOutdated(entry, record)) {
@@ -27,6 +27,11 @@ record Refills(Store store, Judge judge, Summaries summaries) {
         for (int term : entry.terms()) {
           summaries.noteDeparture(store, term);
         }
+        continue;
+      }
+      if (entry.wakes()) {
+        new Sleeps(store, judge, summaries)
+            .wake(record, batch, position, ResultSlots.boundKey(entry.rank()));
         continue;
       }
       byte[] page = store.subscriptions.arena.page(record);
@@ -38,12 +43,16 @@ record Refills(Store store, Judge judge, Summaries summaries) {
     }
   }
 
-  /** Routers open only the boxes that a widen names, and a revision may have brought others. */
+  /**
+   * Routers open only the boxes that a widen names, and a revision may have brought others. Only a
+   * wake gives them a sleeper's phrases.
+   */
   private boolean isOutdated(Widen.Entry entry, int record) {
     byte[] page = store.subscriptions.arena.page(record);
     int at = Arena.at(record);
-    return store.subscriptions.version(page, at) != entry.subscription()
-        && !IntList.of(entry.terms()).containsAll(IntList.of(Subscriptions.allTerms(page, at)));
+    return entry.wakes() != Subscriptions.isAsleep(page, at)
+        || (store.subscriptions.version(page, at) != entry.subscription()
+            && !IntList.of(entry.terms()).containsAll(IntList.of(store.termsOf(page, at))));
   }
 
   private void fill(long position, Fill fill) {

@@ -50,14 +50,15 @@ record Revisions(Store store, Judge judge, Summaries summaries) {
 
   private void replace(int old, RecordBatch batch, int i, long widen) {
     int[] oldTerms = Subscriptions.allTerms(page(old), Arena.at(old));
-    boolean watched = Subscriptions.has(page(old), Arena.at(old), Subscriptions.WATCHED);
-    boolean changed = Subscriptions.has(page(old), Arena.at(old), Subscriptions.CHANGED);
+    int flags = Subscriptions.watchFlags(page(old), Arena.at(old));
+    long usedAt = Spares.usedAt(page(old), Arena.at(old));
     store.remove(old);
     int record = store.add(batch, i);
     byte[] page = page(record);
     int at = Arena.at(record);
-    Subscriptions.set(page, at, Subscriptions.WATCHED, watched);
-    Subscriptions.set(page, at, Subscriptions.CHANGED, changed);
+    Subscriptions.set(page, at, flags, true);
+    Spares.setUsedAt(page, at, usedAt);
+    judge.usage.arrives(Subscriptions.position(page, at));
     store.subscriptions.setVersion(page, at, batch.position(i));
     judge.reaches.awaitFill(page, at, widen);
     for (int term : oldTerms) {

@@ -16,7 +16,7 @@ import org.nearwatch.core.wire.WireWriter;
  * <pre>
  * before the entries:  parts:1  [filters]  [which condition is rare]  [owner]  [spares:1  cap:8]
  * after them:          [reach: key:8  position]
- *                      [lost at  widen  [sure: key:8  position]
+ *                      [lost at  [used at]  widen  [sure: key:8  position]
  *                       for each entry, 1 + its shard:1    for each match, its stamp or 0]
  * </pre>
  *
@@ -37,6 +37,7 @@ record SnapshotExtras(int parts, byte[] filters, byte[] owner, int spares, long 
 
   private static final int OWNER = 16;
   private static final int RARE = 32;
+  private static final int USED = 64;
 
   /** In place of a length, which follows. Filters are never so long below format level 3. */
   private static final int WIDE = 0xffff;
@@ -50,6 +51,7 @@ record SnapshotExtras(int parts, byte[] filters, byte[] owner, int spares, long 
             | (Picky.isRare(page, at) ? RARE : 0)
             | (owner.length > 0 ? OWNER : 0)
             | (spared ? SPARES : 0)
+            | (spared && Spares.usedAt(page, at) != 0 ? USED : 0)
             | (Subscriptions.has(page, at, Subscriptions.EXISTING) ? EXISTING : 0)
             | (hasReach(page, at) ? REACH : 0));
     if (filters > 0) {
@@ -80,7 +82,11 @@ record SnapshotExtras(int parts, byte[] filters, byte[] owner, int spares, long 
     if (!Subscriptions.has(page, at, Subscriptions.SPARED)) {
       return;
     }
-    out.varint(Spares.lostAt(page, at)).varint(Spares.widen(page, at));
+    out.varint(Spares.lostAt(page, at));
+    if (Spares.usedAt(page, at) != 0) {
+      out.varint(Spares.usedAt(page, at));
+    }
+    out.varint(Spares.widen(page, at));
     if (Spares.widen(page, at) != 0) {
       out.i64(Spares.sureKey(page, at)).varint(Spares.surePosition(page, at));
     }
@@ -114,9 +120,9 @@ record SnapshotExtras(int parts, byte[] filters, byte[] owner, int spares, long 
     int spares = (parts & SPARES) == 0 ? 0 : in.u8();
     long cap = (parts & SPARES) == 0 ? ResultSlots.EVERYWHERE : readKey(in, position);
     require(
-        parts < 2 * RARE
+        parts < 2 * USED
             && k + spares <= SubscribeFacts.MAX_PLACES
-            && (spares > 0 || (parts & (SPARES | EXISTING)) == 0),
+            && (spares > 0 || (parts & (SPARES | EXISTING | USED)) == 0),
         position,
         "bad spares");
     return new SnapshotExtras(parts, filters, owner, spares, cap, gate);
@@ -142,7 +148,7 @@ record SnapshotExtras(int parts, byte[] filters, byte[] owner, int spares, long 
   }
 
   /** Completes a record that has its entries. */
-  void readTail(WireReader in, byte[] page, int at, long lastPosition) {
+  void readTail(WireReader in, Subscriptions into, byte[] page, int at, long lastPosition) {
     long position = Subscriptions.position(page, at);
     int filled = Subscriptions.filled(page, at);
     if (gate != Gates.NONE) {
@@ -163,6 +169,8 @@ record SnapshotExtras(int parts, byte[] filters, byte[] owner, int spares, long 
               && (filled == 0 || Subscriptions.keyOf(page, at, filled - 1) <= cap),
           position,
           "a reach past its cap");
+      Spares.setLostAt(page, at, readPosition(in, lastPosition, position));
+      into.setUsedAt(page, at, (parts & USED) == 0 ? 0 : readPosition(in, lastPosition, position));
       readSpares(in, page, at, lastPosition);
     }
   }
@@ -170,7 +178,6 @@ record SnapshotExtras(int parts, byte[] filters, byte[] owner, int spares, long 
   private static void readSpares(WireReader in, byte[] page, int at, long lastPosition) {
     long position = Subscriptions.position(page, at);
     int filled = Subscriptions.filled(page, at);
-    Spares.setLostAt(page, at, readPosition(in, lastPosition, position));
     long widen = readPosition(in, lastPosition, position);
     if (widen != 0) {
       Spares.setWiden(

@@ -7,8 +7,8 @@ import org.nearwatch.core.wire.Bytes;
  * rules by which it changes.
  *
  * <pre>
- *  0 k    1 shown    2 lost at    10 cap    18 widen    26 sure: key, position
- * 42 for each slot of the {@link ResultSlots}, a byte: 1 + its {@link RankedMatch#shard}
+ *  0 k    1 shown    2 lost at    10 cap    18 widen    26 sure: key, position    42 used at
+ * 50 for each slot of the {@link ResultSlots}, a byte: 1 + its {@link RankedMatch#shard}
  *    for each of the k places of the result, nearest first: a stamp
  * </pre>
  *
@@ -29,7 +29,8 @@ final class Spares {
   private static final int WIDEN = 18;
   private static final int SURE_KEY = 26;
   private static final int SURE_POSITION = 34;
-  private static final int SHARDS = 42;
+  private static final int USED_AT = 42;
+  private static final int SHARDS = 50;
 
   private Spares() {}
 
@@ -44,6 +45,7 @@ final class Spares {
     page[part + SHOWN] = 0;
     Bytes.setLong(page, part + CAP, cap);
     setLostAt(page, at, 0);
+    setUsedAt(page, at, 0);
     setWiden(page, at, 0, 0, 0);
   }
 
@@ -70,6 +72,21 @@ final class Spares {
 
   static void setLostAt(byte[] page, int at, long position) {
     Bytes.setLong(page, Subscriptions.termsEnd(page, at) + LOST_AT, position);
+  }
+
+  /** The position of the last keep or wake that named it, or 0. */
+  static long usedAt(byte[] page, int at) {
+    return get(page, at, USED_AT);
+  }
+
+  static void setUsedAt(byte[] page, int at, long position) {
+    Bytes.setLong(page, Subscriptions.termsEnd(page, at) + USED_AT, position);
+  }
+
+  /** Whether it is asleep, or has an open widen and no part of its list is sure. */
+  static boolean isBlank(byte[] page, int at) {
+    return Subscriptions.isAsleep(page, at)
+        || (widen(page, at) != 0 && sureKey(page, at) == 0 && surePosition(page, at) == 0);
   }
 
   /** The greatest key that it may ever take. */

@@ -2,6 +2,7 @@ package org.nearwatch.engine;
 
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.nearwatch.core.record.Phrases;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
@@ -15,6 +16,9 @@ import org.nearwatch.core.wire.WireWriter;
 final class Store {
   /** Waste below this is not worth a rebuild. */
   private static final int SPARE_BYTES = 64 << 10;
+
+  /** About what a sleeper's terms will take in the index. The room for that is kept. */
+  private static final int WAKING_BYTES = 48;
 
   final Subscriptions subscriptions;
   final TermIndex index;
@@ -47,6 +51,7 @@ final class Store {
     return subscriptions.arena.reservedBytes()
         + index.slab.reservedBytes()
         + subscriptions.byPosition.bytes()
+        + (long) WAKING_BYTES * subscriptions.sleepers()
         + (long) Subscriptions.REVISION_BYTES * subscriptions.revisedAt.size()
         + index.lists.bytes()
         + sieve.bytes()
@@ -77,28 +82,47 @@ final class Store {
     byte[] data = batch.array(i);
     int offset = Revision.searchAt(data, batch.offset(i));
     SubscriptionKey key = Records.key(data, batch.offset(i), batch.position(i));
-    int[] terms = new int[batch.firstTerm(i + 1) - batch.firstTerm(i)];
-    Subscriptions.Shape shape = shape(data, offset, key, terms.length);
+    int fields = batch.firstTerm(i + 1) - batch.firstTerm(i);
+    int from = Records.wordsFrom(data, offset);
+    var words =
+        new Words(
+            data,
+            from,
+            fields == 0 ? from : Records.keywordsTo(data, offset),
+            Records.wordsTo(data, offset));
+    return add(shape(data, offset, key, fields), batch.vectors(), 3 * i, words, batch);
+  }
+
+  /** Where a subscription's words lie. Its keywords come first. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Words(byte[] data, int from, int keywordsTo, int to) {}
+
+  /** The batch has recent posts, which show what values are rare. */
+  private int add(
+      Subscriptions.Shape shape, double[] vector, int vectorAt, Words words, RecordBatch batch) {
+    byte[] data = words.data;
+    int[] terms =
+        new int
+            [words.keywordsTo == words.from
+                ? 0
+                : Records.countFields(data, words.from, words.keywordsTo)];
     int termCount = 0;
     long rareGate = rarity.gateOf(Filters.where(shape.filters()), batch);
     boolean spelled = Filters.dividesWords(shape.filters()) || rareGate != Gates.NONE;
-    int keywordsTo = Records.keywordsTo(data, offset);
-    for (int keyword = batch.firstTerm(i);
-        keyword < batch.firstTerm(i + 1) && batch.termTo(keyword) <= keywordsTo;
-        keyword++) {
-      int term = batch.term(keyword);
+    for (int from = words.from, to; from < words.keywordsTo; from = to + 1) {
+      to = Terms.fieldEnd(data, from, words.keywordsTo);
+      int term = Terms.of(data, from, to);
       if (rareGate == Gates.NONE) {
-        spelled |= !openList(term, data, batch.termFrom(keyword), batch.termTo(keyword));
+        spelled |= !openList(term, data, from, to);
       }
       terms[termCount] = term;
       termCount += isRepeat(terms, termCount) ? 0 : 1;
     }
-    int words = Records.wordsFrom(data, offset);
-    int spelledBytes = spelled ? Records.wordsTo(data, offset) - words : 0;
-    int record = subscriptions.add(shape, batch.vectors(), 3 * i, termCount, spelledBytes);
+    int spelledBytes = spelled ? words.to - words.from : 0;
+    int record = subscriptions.add(shape, vector, vectorAt, termCount, spelledBytes);
     byte[] page = subscriptions.arena.page(record);
     int at = Arena.at(record);
-    Subscriptions.spell(page, at, data, words, spelledBytes);
+    Subscriptions.spell(page, at, data, words.from, spelledBytes);
     for (int t = 0; t < termCount; t++) {
       Subscriptions.setTerm(page, at, t, terms[t]);
     }
@@ -107,6 +131,56 @@ final class Store {
     }
     file(page, record);
     return record;
+  }
+
+  /** Puts a record with no terms and an empty list in the place of one with spares. */
+  int unlist(int record) {
+    return remake(
+        record,
+        (shape, vector, words) -> {
+          int made = subscriptions.add(shape, vector, 0, 0, words.to);
+          Subscriptions.spell(
+              subscriptions.arena.page(made), Arena.at(made), words.data, 0, words.to);
+          return made;
+        });
+  }
+
+  /** Gives such a record its terms again. */
+  int relist(int record, RecordBatch batch) {
+    return remake(record, (shape, vector, words) -> add(shape, vector, 0, words, batch));
+  }
+
+  private interface Maker {
+    int make(Subscriptions.Shape shape, double[] vector, Words words);
+  }
+
+  /** The new record is short, and has the old one's watchers and dates. */
+  private int remake(int record, Maker maker) {
+    byte[] page = subscriptions.arena.page(record);
+    int at = Arena.at(record);
+    byte[] words = words(page, at);
+    int keywordsTo = -1;
+    for (int left = Filters.keywords(page, at, Records.countFields(words, 0, words.length));
+        left > 0;
+        left--) {
+      keywordsTo = Terms.fieldEnd(words, keywordsTo + 1, words.length);
+    }
+    double[] vector = {
+      Subscriptions.part(page, at, 0),
+      Subscriptions.part(page, at, 1),
+      Subscriptions.part(page, at, 2)
+    };
+    Subscriptions.Shape shape = Subscriptions.shape(page, at);
+    int flags = Subscriptions.SHORT | Subscriptions.watchFlags(page, at);
+    long lostAt = Spares.lostAt(page, at);
+    long usedAt = Spares.usedAt(page, at);
+    remove(record);
+    int made = maker.make(shape, vector, new Words(words, 0, keywordsTo, words.length));
+    page = subscriptions.arena.page(made);
+    Subscriptions.set(page, Arena.at(made), flags, true);
+    Spares.setLostAt(page, Arena.at(made), lostAt);
+    Spares.setUsedAt(page, Arena.at(made), usedAt);
+    return made;
   }
 
   /** Sees that a term has a list, and returns whether that keeps this very word. */
@@ -150,6 +224,22 @@ final class Store {
         words,
         Filters.facts(page, at, Records.countFields(words, 0, words.length)),
         new byte[0]);
+  }
+
+  /** The distinct terms of a record's words, though it may be asleep. */
+  int[] termsOf(byte[] page, int at) {
+    if (!Subscriptions.isAsleep(page, at)) {
+      return Subscriptions.allTerms(page, at);
+    }
+    IntStream.Builder terms = IntStream.builder();
+    int from = Subscriptions.keywordsFrom(page, at);
+    visitKeywords(
+        page,
+        from,
+        from + Subscriptions.keywordsLength(page, at),
+        /* phrasesOnly= */ false,
+        word -> terms.add(Terms.of(word, 0, word.length)));
+    return terms.build().distinct().toArray();
   }
 
   /** The spellings of a record's keywords, and then those of its filters. */

@@ -32,6 +32,21 @@ public final class SubscriptionView {
     return subscriptions.version(page, at);
   }
 
+  /** Whether it has no list until a wake. It is then short. */
+  public boolean isAsleep() {
+    return Subscriptions.isAsleep(page, at);
+  }
+
+  /** Of one with spares: the position of the last keep or wake that named it, or 0. */
+  public long usedAt() {
+    return Spares.usedAt(page, at);
+  }
+
+  /** A revision or a sleep may have hidden when the posts before this position entered. */
+  public long undatedBefore() {
+    return subscriptions.undatedBefore(page, at);
+  }
+
   public int k() {
     return Subscriptions.k(page, at);
   }

@@ -98,6 +98,10 @@ final class Subscriptions {
   private int referenceLimit;
   private int spared;
   private int filtered;
+  private int sleepers;
+
+  /** Whether any record here has had a {@link Spares#usedAt}. */
+  private boolean hasUsed;
 
   Subscriptions(int expected) {
     byPosition = new AddressTable(expected);
@@ -112,6 +116,13 @@ final class Subscriptions {
   /** The position of a record's last revision, or else its own. */
   long version(byte[] page, int at) {
     return revisedAt.getOrDefault(position(page, at), position(page, at));
+  }
+
+  /** See {@link SubscriptionView#undatedBefore}. */
+  long undatedBefore(byte[] page, int at) {
+    return isAsleep(page, at)
+        ? Long.MAX_VALUE
+        : Math.max(version(page, at), has(page, at, SPARED) ? Spares.usedAt(page, at) : 0);
   }
 
   /** Notes a record's {@link #version}. */
@@ -226,6 +237,41 @@ final class Subscriptions {
     referenceLimit += sign * (1 + places(page, at));
     spared += has(page, at, SPARED) ? sign : 0;
     filtered += has(page, at, FILTERED) ? sign : 0;
+    sleepers += isAsleep(page, at) ? sign : 0;
+    hasUsed |= has(page, at, SPARED) && Spares.usedAt(page, at) != 0;
+  }
+
+  void setUsedAt(byte[] page, int at, long position) {
+    Spares.setUsedAt(page, at, position);
+    hasUsed |= position != 0;
+  }
+
+  int sleepers() {
+    return sleepers;
+  }
+
+  /** Whether a release that knows neither revisions nor sleep could read a snapshot of them. */
+  boolean suitFormerReleases() {
+    return revisedAt.isEmpty() && sleepers == 0 && !hasUsed;
+  }
+
+  /** See {@link Sleeps}. */
+  static boolean isAsleep(byte[] page, int at) {
+    return termCount(page, at) == 0 && has(page, at, SPARED);
+  }
+
+  /** That of a record with spares. */
+  static Shape shape(byte[] page, int at) {
+    int k = Spares.k(page, at);
+    int filters = filtersFrom(page, at);
+    return new Shape(
+        key(page, at),
+        k,
+        places(page, at) - k,
+        has(page, at, EXISTING),
+        Spares.cap(page, at),
+        Arrays.copyOfRange(page, filters, filters + filtersLength(page, at)),
+        owner(page, at));
   }
 
   private static int sectionBytes(int length) {
@@ -370,6 +416,11 @@ final class Subscriptions {
 
   static boolean has(byte[] page, int at, int flag) {
     return (page[at + FLAGS] & flag) != 0;
+  }
+
+  /** Those of {@link #WATCHED} and {@link #CHANGED} that it has. */
+  static int watchFlags(byte[] page, int at) {
+    return page[at + FLAGS] & (WATCHED | CHANGED);
   }
 
   static void set(byte[] page, int at, int flag, boolean on) {

@@ -50,9 +50,16 @@ public record Trail(long[] entries, List<SubscriptionKey> departed, List<Past> p
    *
    * @param subscribe as in a {@link Want} if it had spares, and otherwise empty
    * @param version see {@link SubscriptionView#version}
+   * @param undatedBefore see {@link SubscriptionView#undatedBefore}
    */
   public record Departure(
-      long subscription, long until, byte[] owner, byte[] subscribe, long version) implements Past {
+      long subscription,
+      long until,
+      byte[] owner,
+      byte[] subscribe,
+      long version,
+      long undatedBefore)
+      implements Past {
     @Override
     public int bytes() {
       return BYTES + owner.length + subscribe.length;
@@ -149,7 +156,8 @@ public record Trail(long[] entries, List<SubscriptionKey> departed, List<Past> p
                 tickEnd,
                 owner,
                 subscribe,
-                store.subscriptions.version(page, at));
+                store.subscriptions.version(page, at),
+                store.subscriptions.undatedBefore(page, at));
         if (takeRoom(departure.bytes())) {
           pasts.add(departure);
         }

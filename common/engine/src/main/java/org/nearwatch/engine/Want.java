@@ -1,5 +1,6 @@
 package org.nearwatch.engine;
 
+import java.util.Arrays;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Widen;
@@ -14,6 +15,8 @@ import org.nearwatch.core.record.Widen;
  * @param after only posts at later positions count
  * @param subscribe its record, with the pin, the words and the filters, and no owner or body
  * @param terms those of its words
+ * @param isAsleep its widen is to wake it
+ * @param isDormant no copy wants this unless it has a watcher; see {@link Engine#setLazy}
  */
 public record Want(
     long subscription,
@@ -24,7 +27,9 @@ public record Want(
     byte[] subscribe,
     int[] terms,
     boolean isShort,
-    boolean isWatched) {
+    boolean isWatched,
+    boolean isAsleep,
+    boolean isDormant) {
   /** The rank of 100 m. A reach of no size would never grow by doubling. */
   private static final double LEAST_RANK = Math.pow(100 / Sphere.RADIUS_METERS, 2);
 
@@ -34,12 +39,27 @@ public record Want(
 
   /** Its part of a widen record. */
   public Widen.Entry widenEntry() {
+    return widenEntry(rank);
+  }
+
+  /** The same, out to another rank. */
+  public Widen.Entry widenEntry(double to) {
     return new Widen.Entry(
-        subscription, Records.latE7(subscribe, 0), Records.lonE7(subscribe, 0), rank, terms);
+        subscription,
+        Records.latE7(subscribe, 0),
+        Records.lonE7(subscribe, 0),
+        to,
+        terms,
+        isAsleep ? wordsOf(subscribe) : new byte[0]);
+  }
+
+  private static byte[] wordsOf(byte[] subscribe) {
+    return Arrays.copyOfRange(
+        subscribe, Records.wordsFrom(subscribe, 0), Records.wordsTo(subscribe, 0));
   }
 
   /** That of a record which {@link Wants#isWanting}. */
-  static Want of(Store store, byte[] page, int at) {
+  static Want of(Store store, byte[] page, int at, boolean isDormant) {
     long position = Subscriptions.position(page, at);
     long widen = Spares.widen(page, at);
     double reach = ResultSlots.rank(Subscriptions.reachKey(page, at));
@@ -50,9 +70,11 @@ public record Want(
         Subscriptions.places(page, at),
         Subscriptions.after(page, at),
         store.subscribeOf(page, at),
-        Subscriptions.allTerms(page, at),
+        store.termsOf(page, at),
         Subscriptions.has(page, at, Subscriptions.SHORT),
-        Subscriptions.has(page, at, Subscriptions.WATCHED));
+        Subscriptions.has(page, at, Subscriptions.WATCHED),
+        Subscriptions.isAsleep(page, at),
+        isDormant);
   }
 
   /** Twice as far, but all the way for one that waits, so that a single fill ends that. */

@@ -19,9 +19,23 @@ final class Wants {
 
   private LongLinkedOpenHashSet[] queues = NO_QUEUES;
 
+  private final Usage usage;
+
+  Wants(Usage usage) {
+    this.usage = usage;
+  }
+
+  /** Whether a record with spares gets no list until it is watched. */
+  boolean isDormant(byte[] page, int at) {
+    return usage.isLazy()
+        && Subscriptions.has(page, at, Subscriptions.SHORT)
+        && Spares.isBlank(page, at);
+  }
+
   /** Whether a record has an open widen, or at most one spare and more to be had. */
-  static boolean isWanting(byte[] page, int at) {
-    if (!Subscriptions.has(page, at, Subscriptions.SPARED)) {
+  boolean isWanting(byte[] page, int at) {
+    if (!Subscriptions.has(page, at, Subscriptions.SPARED)
+        || (isDormant(page, at) && !Subscriptions.has(page, at, Subscriptions.WATCHED))) {
       return false;
     }
     int filled = Subscriptions.filled(page, at);
@@ -47,6 +61,10 @@ final class Wants {
       forget(position);
       queues[urgency].add(position);
     }
+  }
+
+  void clear() {
+    queues = NO_QUEUES;
   }
 
   void forget(long subscription) {

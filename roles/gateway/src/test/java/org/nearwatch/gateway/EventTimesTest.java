@@ -45,6 +45,7 @@ class EventTimesTest {
         List.of(),
         FormatLevel.FIRST,
         0,
-        false);
+        false,
+        0);
   }
 }

@@ -451,7 +451,8 @@ final class FeedState {
       case Records.EDIT -> storeEdit(key, check, digest, Edit.read(data, at, length));
       case Records.REPOST -> storeRepost(key, check, digest, Edit.read(data, at, length));
       case Records.CLAIM -> storeClaim(key, check, digest, SourceClaim.read(data, at, length));
-      case Records.WIDEN, Records.FILL -> storeRefill(key, check, data, at, length);
+      case Records.WIDEN, Records.FILL, Records.SLEEP, Records.KEEP ->
+          storeRefill(key, check, data, at, length);
       case Records.RESPELL ->
           storedIf(!plan.hasStore() && storeStamped(key, check, digest, data, at, length, closed));
       case Records.REVISE ->
@@ -542,7 +543,7 @@ final class FeedState {
     if (!plan.hasStore() || !plan.groups().containsKey(Records.group(data, at))) {
       return Verdict.REJECTED;
     }
-    if (Records.kind(data, at) == Records.WIDEN) {
+    if (Records.kind(data, at) != Records.FILL) {
       append(key, check, 0, 0, 0, data, at, length);
       return Verdict.STORED;
     }

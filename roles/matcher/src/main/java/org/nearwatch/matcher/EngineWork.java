@@ -36,6 +36,8 @@ final class EngineWork {
   private long insertions;
   private long removals;
   private long probes;
+  private long sleeps;
+  private long wakes;
 
   /** {@code applied} is given each group after its batch, on any thread but one at a time. */
   EngineWork(
@@ -109,6 +111,8 @@ final class EngineWork {
     candidates += sign * engine.candidates();
     insertions += sign * engine.insertions();
     removals += sign * engine.removals();
+    sleeps += sign * engine.sleeps();
+    wakes += sign * engine.wakes();
   }
 
   private void weigh(RecordBatch batch) {
@@ -124,6 +128,8 @@ final class EngineWork {
     status
         .figure("posts_received_total", postsReceived)
         .figure("probes_total", probes)
+        .figure("sleeps_total", sleeps)
+        .figure("wakes_total", wakes)
         .figure("candidates_total", candidates)
         .figure("insertions_total", insertions)
         .figure("matches_removed_total", removals);

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.changes.matcher.ChangeServer;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.NodeStatus;
@@ -43,6 +44,7 @@ import org.nearwatch.matcher.refill.RefillWiring;
 import org.nearwatch.matcher.refill.StorePast;
 import org.nearwatch.matcher.room.RoomMeter;
 import org.nearwatch.matcher.room.Unloader;
+import org.nearwatch.matcher.sleep.Bedtime;
 import org.nearwatch.matcher.storeless.LastCopies;
 import org.nearwatch.placement.LoadMeter;
 import org.nearwatch.routing.RouteClient;
@@ -68,6 +70,7 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   private static final long STORE_PATIENCE_MILLIS = 2000;
 
   private final Env env;
+  private final ClusterSpec cluster;
   private final List<Address> logs;
   private final Loop loop;
   private final BodyStore bodies;
@@ -105,6 +108,9 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   /** The groups that the feed has retired and the plan has yet to, with the position. */
   private final Map<Integer, Long> retiredAt = new HashMap<>();
 
+  /** Null unless the cluster has a store. */
+  private @Nullable Bedtime bedtime;
+
   private long planPosition;
   private int shards;
   private Losses losses = Plan.EMPTY.losses();
@@ -123,6 +129,7 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
       RoomMeter room,
       Runnable changed) {
     this.env = env;
+    this.cluster = cluster;
     logs = cluster.logAddresses();
     loop = env.loop();
     sheet = new TimeSheet(loop);
@@ -189,7 +196,11 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     expiries.follow(plan);
     mender.follow(plan);
     if (!refills.hasBegun() && plan.hasStore()) {
+      bedtime = new Bedtime(env, cluster, plan, this::running, routes::isSource, changes::isRead);
       refills.begin(running());
+    }
+    if (bedtime != null) {
+      bedtime.follow(plan);
     }
   }
 
@@ -215,6 +226,9 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
       copy.storedAtBasis = bodies.storedBytes();
     }
     routes.open(copy.group, copy.position, copy.exactAt, engine);
+    if (bedtime != null) {
+      bedtime.add(copy);
+    }
     refills.add(copy);
     unloader.makeRoom();
     changed.run();
@@ -227,6 +241,9 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
       delivery.remove(copy.group);
       meter.remove(copy.group);
       refills.remove(copy.group);
+      if (bedtime != null) {
+        bedtime.remove(copy.group);
+      }
     }
     copy.offered = false;
     copy.engine = null;
@@ -519,6 +536,7 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     unloader.report(status);
     mender.report(status);
     if (refills.hasBegun()) {
+      status.figure("subscriptions_asleep", engines.stream().mapToLong(Engine::sleepers).sum());
       refills.report(status);
       borrower.report(status);
     }

@@ -250,18 +250,26 @@ public final class SummaryTable {
             ? Box.ofCircle(
                 Records.latE7(data, at), Records.lonE7(data, at), SubscribeFacts.of(data, at).cap())
             : Box.EVERYWHERE;
-    int last = Records.wordsTo(data, at);
-    for (int from = Records.wordsFrom(data, at), to; from < last; from = to + 1) {
+    readWords(summary, position, box, data, Records.wordsFrom(data, at), Records.wordsTo(data, at));
+  }
+
+  private static void readWords(
+      Summary summary, long position, long box, byte[] data, int first, int last) {
+    for (int from = first, to; from < last; from = to + 1) {
       to = Terms.fieldEnd(data, from, last);
       byte[] phrase = Phrases.isPhrase(data, from, to) ? Arrays.copyOfRange(data, from, to) : null;
       summary.arrive(position, Terms.of(data, from, to), box, phrase);
     }
   }
 
-  /** Its phrases are known already, since their terms have boxes while the subscription lasts. */
+  /** A subscription's phrases are known while it is awake, since their terms have boxes. */
   private static void readWiden(Summary summary, long position, Widen widen) {
     for (Widen.Entry entry : widen.entries()) {
       long box = Box.ofCircle(entry.latE7(), entry.lonE7(), entry.rank());
+      if (entry.wakes()) {
+        readWords(summary, position, box, entry.words(), 0, entry.words().length);
+        continue;
+      }
       for (int term : entry.terms()) {
         summary.arrive(position, term, box, null);
       }

@@ -132,6 +132,7 @@ final class CheckedStream implements EventSink {
       RESULTS_ARE_EXACT.require(
           subscription.wasRebuiltBetween(resumedAt, at)
               || subscription.versionAt(at) > resumedAt
+              || subscription.naps.beganBetween(resumedAt, at)
               || LongStream.rangeClosed(resumedAt + 1, at)
                   .anyMatch(p -> !Arrays.equals(subscription.resultAt(p), known))
               || new Replay(feed, subscription).isShortAt(resumedAt),

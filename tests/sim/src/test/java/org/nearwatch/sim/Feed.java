@@ -25,6 +25,7 @@ import org.nearwatch.core.record.Fill;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
+import org.nearwatch.core.record.Roll;
 import org.nearwatch.core.record.StandIn;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.record.Widen;
@@ -52,6 +53,7 @@ final class Feed {
 
   private Plan plan = Plan.EMPTY;
   private long shown;
+  private long sleeps;
   private long wallMillis;
   private final Cluster cluster;
 
@@ -160,8 +162,8 @@ final class Feed {
         boolean counts = subscriptions.get(Records.target(record, 0)).revise(position, record);
         trace.count(counts ? "revised" : "revised in vain");
       }
-      case Records.WIDEN ->
-          widenListeners.forEach(each -> each.accept(Widen.read(record, 0, record.length)));
+      case Records.SLEEP, Records.KEEP -> called(position, Roll.read(record, 0, record.length));
+      case Records.WIDEN -> widened(position, Widen.read(record, 0, record.length));
       default -> {}
     }
     if (Records.kind(record, 0) == Records.POST && PostFacts.reworded(record) != null) {
@@ -181,6 +183,20 @@ final class Feed {
         () -> post.position + " is not " + old.position + " with today's words");
     post.sent = old.sent;
     trace.count("reworded");
+  }
+
+  private void called(long position, Roll roll) {
+    sleeps += roll.kind() == Records.SLEEP ? 1 : 0;
+    for (long each : roll.subscriptions()) {
+      subscriptions.get(each).naps.called(position, roll);
+    }
+  }
+
+  private void widened(long position, Widen widen) {
+    widen.entries().stream()
+        .filter(Widen.Entry::wakes)
+        .forEach(each -> subscriptions.get(each.subscription()).naps.woken(position));
+    widenListeners.forEach(each -> each.accept(widen));
   }
 
   private void posted(Listing post) {
@@ -293,6 +309,11 @@ final class Feed {
     if (subscription.key.lane() > 0) {
       trace.count("subscriptions dealt into lanes");
     }
+  }
+
+  /** How many records have put subscriptions to sleep. */
+  long sleeps() {
+    return sleeps;
   }
 
   long end() {

@@ -46,14 +46,24 @@ final class Notifier {
   private Connection connection;
   private @Nullable Cause lastCause;
   private boolean fickle = true;
+  private boolean hasLeft;
   private long stored = GatewayNode.NEWEST;
 
   /** It must be made before the first subscription. */
   Notifier(Simulation simulation, Dice dice, Part part) {
-    this(simulation.cluster, simulation.feed, simulation.trace, dice, part);
+    this(simulation, dice, part, /* waits= */ false);
+  }
+
+  /** If it {@code waits}, it reads nothing until it is told to {@link #begin}. */
+  Notifier(Simulation simulation, Dice dice, Part part, boolean waits) {
+    this(simulation.cluster, simulation.feed, simulation.trace, dice, part, waits);
   }
 
   Notifier(Cluster cluster, Feed feed, Trace trace, Dice dice, Part part) {
+    this(cluster, feed, trace, dice, part, /* waits= */ false);
+  }
+
+  private Notifier(Cluster cluster, Feed feed, Trace trace, Dice dice, Part part, boolean waits) {
     this.cluster = cluster;
     this.feed = feed;
     this.trace = trace;
@@ -65,8 +75,20 @@ final class Notifier {
             own.add(feed.subscription(position));
           }
         });
+    if (!waits) {
+      begin();
+    }
+  }
+
+  void begin() {
     connection = new Connection(stored);
     cluster.world.after(LOOK_MILLIS, this::look);
+  }
+
+  /** For good. */
+  void leave() {
+    hasLeft = true;
+    connection.close();
   }
 
   void setFickle(boolean value) {
@@ -97,6 +119,9 @@ final class Notifier {
   }
 
   private void look() {
+    if (hasLeft) {
+      return;
+    }
     if (!fickle || dice.oneIn(10)) {
       connection.setStalled(fickle && dice.oneIn(5));
     }
@@ -222,11 +247,13 @@ final class Notifier {
               contentAt(newsAt), contentAt(origin == null ? at : feed.post(at).sent.position)),
           () -> "%d passes for %d with another expiry".formatted(at, newsAt));
       if (origin == null
-          && at < subscription.versionAt(position)
+          && (at < subscription.versionAt(position) || at < subscription.naps.hideBefore(position))
           && at <= Math.max(after, lastProgress)
           && after != GatewayNode.NEWEST
           && at > subscription.key.position()) {
-        trace.count("changes: old match after a revision");
+        trace.count(
+            "changes: old match after a "
+                + (at < subscription.versionAt(position) ? "revision" : "sleep"));
         RESULTS_ARE_EXACT.require(
             cause == Cause.MOVED_UP,
             () -> "%s got the old %d at %d as %s".formatted(subscription, at, position, cause));

@@ -41,7 +41,6 @@ record Replay(Feed feed, Subscription subscription) {
     return kind == Records.POST
         || kind == Records.REMOVE
         || kind == Records.REVISE
-        || kind == Records.WIDEN
-        || kind == Records.FILL;
+        || Records.namesMany(kind);
   }
 }

@@ -17,6 +17,7 @@ import org.nearwatch.core.wire.Bytes;
 final class Subscription {
   final SubscriptionKey key;
   final byte[] record;
+  final Naps naps = new Naps();
   private final List<Listing> posts;
   private final SubscribeFacts facts;
   private final int olderPosts;
@@ -52,6 +53,7 @@ final class Subscription {
   }
 
   void rebuilt(long position) {
+    naps.rebuilt(position);
     rebuilds.add(position);
   }
 
@@ -120,6 +122,7 @@ final class Subscription {
     long basis = Bytes.getLong(revision, Revision.searchAt(revision, 0) - Long.BYTES);
     boolean counts = !hasEndedBy(position) && (basis == 0 || basis == versions.lastKey());
     if (counts) {
+      naps.revised(position);
       versions.put(position, new Search(Revision.searchOf(revision), posts, olderPosts));
     }
     return counts;

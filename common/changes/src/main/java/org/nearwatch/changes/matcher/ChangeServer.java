@@ -150,6 +150,11 @@ public final class ChangeServer {
     upgradedAt = level == FormatLevel.FIRST ? Long.MAX_VALUE : Math.min(upgradedAt, position);
   }
 
+  /** Whether a gateway is linked for a reader just now. */
+  public boolean isRead() {
+    return !gateways.isEmpty();
+  }
+
   /** Has the group and the number of changes of each page told, once it is sent. */
   public void countWith(ObjIntConsumer<Integer> counter) {
     tally = counter;

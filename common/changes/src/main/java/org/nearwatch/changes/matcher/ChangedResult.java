@@ -40,15 +40,15 @@ record ChangedResult(
    * <p>A progress of 0.4.0 may have passed over a newcomer that takes existing posts. So if none of
    * its matches is as old as the reader's position, the reader may have had no result of it at all.
    *
-   * <p>A revision hides all dates. A post from before both it and the reader's position was either
-   * sent to the reader or was no match then, so it is no news.
+   * <p>A revision or a wake hides all dates. A post from before both it and the reader's position
+   * was either sent to the reader or was no match then, so it is no news.
    *
-   * @param version the position of its last revision, or else its own
+   * @param undatedBefore no earlier than its last revision or wake
    * @param wasWhole whether the copy knew the whole result at the reader's position
    */
   static ChangedResult ofMatches(
       SubscriptionKey key,
-      long version,
+      long undatedBefore,
       byte[] owner,
       boolean takesExisting,
       List<RankedMatch> matches,
@@ -70,7 +70,7 @@ record ChangedResult(
           match.waited()
               && match.post() <= after
               && match.entered() > after
-              && (match.post() < version || (!mayBeFirst && wasWhole.getAsBoolean()));
+              && (match.post() < undatedBefore || (!mayBeFirst && wasWhole.getAsBoolean()));
       movedUp |= (asPosted && !wasLacking) ? 0 : 1 << rank;
     }
     return new ChangedResult(key, owner, order, added, movedUp & added, matches);

@@ -9,7 +9,12 @@ import org.nearwatch.engine.Retrospect;
 /** A result of a page that was short at the page's position, or at the reader's. */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 record HiddenResult(
-    SubscriptionKey key, byte[] owner, Retrospect retrospect, long after, boolean wasWhole) {
+    SubscriptionKey key,
+    long undatedBefore,
+    byte[] owner,
+    Retrospect retrospect,
+    long after,
+    boolean wasWhole) {
   /** What the reader is owed if the store has nothing to add. */
   Waits waits() {
     return retrospect.own().isShort() ? Waits.of(key.position(), after) : Waits.NONE;
@@ -22,7 +27,7 @@ record HiddenResult(
         : Optional.of(
             ChangedResult.ofMatches(
                 key,
-                retrospect.version(),
+                undatedBefore,
                 owner,
                 retrospect.after() == 0,
                 result.matches(),

@@ -164,7 +164,8 @@ final class PageSearch {
     for (CopyHistory.Step step : steps) {
       count += step.trail().entries().length / 2;
     }
-    if (count > engine.size()) {
+    // Nothing lists the sleepers, and each is owed.
+    if (count > engine.size() || engine.sleepers() > 0) {
       return everyone();
     }
     IntArrayList hashes = startWith(count);
@@ -287,6 +288,7 @@ final class PageSearch {
         visitSpared(
             view.key(),
             view.version(),
+            view.undatedBefore(),
             view.owner(),
             view.takesExisting(),
             view.result(),
@@ -306,7 +308,9 @@ final class PageSearch {
   }
 
   private void visitDeparted(SubscriptionKey key) {
-    var departure = new Trail.Departure(key.position(), 0, NO_OWNER, new byte[0], key.position());
+    var departure =
+        new Trail.Departure(
+            key.position(), 0, NO_OWNER, new byte[0], key.position(), key.position());
     boolean hadSpares = false;
     for (Trail.Past past : pasts.getOrDefault(key.position(), List.of())) {
       departure = past instanceof Trail.Departure its ? its : departure;
@@ -318,6 +322,7 @@ final class PageSearch {
       visitSpared(
           key,
           departure.version(),
+          departure.undatedBefore(),
           departure.owner(),
           takesExisting,
           DatedResult.ENDED,
@@ -333,6 +338,7 @@ final class PageSearch {
   private void visitSpared(
       SubscriptionKey key,
       long version,
+      long undatedBefore,
       byte[] owner,
       boolean takesExisting,
       DatedResult now,
@@ -349,7 +355,8 @@ final class PageSearch {
       var retrospect =
           new Retrospect(subscribe, records.apply(subscribe), version, from, question.at(), then);
       boolean wasWhole = wasWhole(subscribe, then, question.owedAfter());
-      hidden.add(new HiddenResult(key, owner, retrospect, question.owedAfter(), wasWhole));
+      hidden.add(
+          new HiddenResult(key, undatedBefore, owner, retrospect, question.owedAfter(), wasWhole));
       matches += retrospect.k();
     } else if (then.isShort()) {
       waits = waits.and(Waits.of(subscribe, question.owedAfter()));
@@ -361,7 +368,7 @@ final class PageSearch {
         add(
             ChangedResult.ofMatches(
                 key,
-                version,
+                undatedBefore,
                 owner,
                 takesExisting,
                 then.matches(),

@@ -34,6 +34,12 @@ public enum Setting {
   /** For how many positions a post's id or a subscribe's key is remembered. */
   RETRY_WINDOW_POSITIONS(16_000_000, 1, 1 << 28),
 
+  /**
+   * With a store, for how long a result is kept up after it was last watched, at most. With 0 none
+   * ever sleeps. See journal/sleeping-subscriptions.md.
+   */
+  AWAKE_SECONDS(0, 0, 1L << 32),
+
   /** How often a copy is checkpointed while the feed moves. */
   CHECKPOINT_MILLIS(90_000, 10, 3_600_000),
 

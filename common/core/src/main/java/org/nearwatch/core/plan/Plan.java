@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.core.wire.MalformedException;
@@ -34,6 +35,7 @@ import org.nearwatch.core.wire.WireWriter;
  * @param lostHistory a position that a client has proved the log to have lost, until an operator
  *     has seen to that; otherwise 0
  * @param oldSpellings whether live writes may lack spellings that they would get at this level
+ * @param awakeUntilMillis the time of day before which no subscription sleeps, or {@link #UNDATED}
  */
 public record Plan(
     long version,
@@ -52,7 +54,11 @@ public record Plan(
     List<Shard> shards,
     int level,
     long lostHistory,
-    boolean oldSpellings) {
+    boolean oldSpellings,
+    long awakeUntilMillis) {
+  /** An upgrade has brought sleep, and a matcher has yet to say when that may begin. */
+  public static final long UNDATED = Long.MAX_VALUE;
+
   /** The first format level that has {@link #lostHistory}. */
   public static final int LOST_HISTORY_LEVEL = 2;
 
@@ -113,7 +119,8 @@ public record Plan(
         List.of(),
         FormatLevel.FIRST,
         0,
-        false);
+        false,
+        0);
   }
 
   /** What was done at a position, and why. */
@@ -224,6 +231,9 @@ public record Plan(
     if (level >= LOST_HISTORY_LEVEL) {
       out.varint(lostHistory);
     }
+    if (level >= Records.SEARCH_LEVEL) {
+      out.i64(awakeUntilMillis);
+    }
     out.string(planner).varint(moves);
     out.list(
         events,
@@ -255,6 +265,7 @@ public record Plan(
     int flags = in.u8();
     int level = (flags & HAS_LEVEL) == 0 ? FormatLevel.FIRST : in.varint();
     long lostHistory = level >= LOST_HISTORY_LEVEL ? in.varlong() : 0;
+    long awakeUntilMillis = level >= Records.SEARCH_LEVEL ? in.i64() : 0;
     String planner = in.string();
     long moves = in.varlong();
     List<Event> events = in.list(_ -> new Event(in.varlong(), in.string(), in.string()));
@@ -289,6 +300,7 @@ public record Plan(
         List.copyOf(shards),
         level,
         lostHistory,
-        (flags & OLD_SPELLINGS) != 0);
+        (flags & OLD_SPELLINGS) != 0,
+        awakeUntilMillis);
   }
 }

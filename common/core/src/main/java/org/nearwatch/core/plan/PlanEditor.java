@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.plan.Plan.RejectedException;
+import org.nearwatch.core.record.Records;
 
 /** Applies one change to a copy of a plan, and holds every step to the plan's invariants. */
 final class PlanEditor {
@@ -45,6 +46,7 @@ final class PlanEditor {
   private long lostHistory;
   private int level;
   private boolean oldSpellings;
+  private long awakeUntilMillis;
 
   PlanEditor(Plan base, long position) {
     this.base = base;
@@ -64,6 +66,7 @@ final class PlanEditor {
     annex = base.annex();
     level = base.level();
     oldSpellings = base.oldSpellings();
+    awakeUntilMillis = base.awakeUntilMillis();
   }
 
   Plan apply(PlanChange change) throws RejectedException {
@@ -107,7 +110,8 @@ final class PlanEditor {
         List.copyOf(shards),
         level,
         lostHistory,
-        oldSpellings);
+        oldSpellings,
+        awakeUntilMillis);
   }
 
   private void apply(Step step) throws RejectedException {
@@ -168,6 +172,10 @@ final class PlanEditor {
       case Step.LeaptEarlier(long from, long to) -> losses = losses.with(new Losses.Gap(from, to));
       case Step.CloseLanes(long before) -> closing = new Split.Since(before);
       case Step.Respelled() -> oldSpellings = false;
+      case Step.KeepAwake(long untilMillis) -> {
+        require(level >= Records.SEARCH_LEVEL, "nothing sleeps at this format level");
+        awakeUntilMillis = untilMillis;
+      }
       case Step.SetPaused(boolean value) -> paused = value;
       case Step.SetCopies(int value) -> copies = value;
       case Step.SetPlanner(String name) -> planner = name;
@@ -180,6 +188,9 @@ final class PlanEditor {
     if (value > level && !base.lanes().isEmpty()) {
       note("raise the format level to " + value, "an upgrade was finalized");
       oldSpellings |= OldSpellings.areLeftByRaise(level, value);
+      if (!shards.isEmpty() && level < Records.SEARCH_LEVEL && value >= Records.SEARCH_LEVEL) {
+        awakeUntilMillis = Plan.UNDATED;
+      }
     }
     level = value;
   }

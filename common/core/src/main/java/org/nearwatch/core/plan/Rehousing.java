@@ -17,6 +17,7 @@ import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
+import org.nearwatch.core.record.Records;
 
 /**
  * Moves a backup's plan onto the nodes of a new cluster with a store, before any of them has seen
@@ -132,6 +133,9 @@ public final class Rehousing {
         shards,
         old.level(),
         old.lostHistory(),
-        old.oldSpellings());
+        old.oldSpellings(),
+        old.hasStore() || old.level() < Records.SEARCH_LEVEL
+            ? old.awakeUntilMillis()
+            : Plan.UNDATED);
   }
 }

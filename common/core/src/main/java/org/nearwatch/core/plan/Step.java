@@ -85,6 +85,9 @@ public sealed interface Step {
   /** Ends {@link Plan#oldSpellings}. */
   record Respelled() implements Step {}
 
+  /** Sets {@link Plan#awakeUntilMillis}. */
+  record KeepAwake(long untilMillis) implements Step {}
+
   /** To be called before any record after this step is used, since that may be of a new level. */
   default void raise(FormatLevel own) {
     if (this instanceof SetLevel(int level)) {
@@ -133,6 +136,7 @@ public sealed interface Step {
       case Leapt(long from) -> out.u8(11).varint(from);
       case LeaptEarlier(long from, long to) -> out.u8(13).varint(from).varint(to);
       case Respelled() -> out.u8(45);
+      case KeepAwake(long untilMillis) -> out.u8(46).i64(untilMillis);
       case SetLostHistory(long position) -> out.u8(40).varint(position);
       case CloseLanes(long before) -> out.u8(12).varint(before);
       case FoundStore(List<List<String>> holders) -> writeHolders(holders, out.u8(20));
@@ -172,6 +176,7 @@ public sealed interface Step {
       case 23 -> new ChooseShard(in.varint(), in.i64(), in.bool(), in.varlong());
       case 30 -> new Rebuild(in.varint(), in.varint(), in.list(WireReader::string), in.string());
       case 45 -> new Respelled();
+      case 46 -> new KeepAwake(in.i64());
       case 40 -> new SetLostHistory(in.varlong());
       default -> throw new MalformedException("unknown kind of plan step");
     };

@@ -22,6 +22,7 @@ import org.nearwatch.core.wire.WireWriter;
  *   plan         kind  a PlanChange
  *   remove       as its post to the end of the words, then a {@link Removal}
  *   widen, fill  kind  group:4, then see {@link Widen} and {@link Fill}
+ *   sleep, keep  kind  group:4, then see {@link Roll}
  *   note         kind, or a {@link Renewal}
  * </pre>
  *
@@ -63,6 +64,12 @@ public final class Records {
 
   /** A {@link Revision}. */
   public static final byte REVISE = 13;
+
+  /** A {@link Roll}. */
+  public static final byte SLEEP = 14;
+
+  /** A {@link Roll}. */
+  public static final byte KEEP = 15;
 
   /**
    * From this format level a subscribe may have {@link Tags}, wide facts and a k of 0, and the
@@ -266,7 +273,12 @@ public final class Records {
 
   /** The group of a record that makes or names subscriptions. */
   public static int group(byte[] data, int at) {
-    return Bytes.getInt(data, at + (data[at] == WIDEN || data[at] == FILL ? GROUP_OF_MANY : GROUP));
+    return Bytes.getInt(data, at + (namesMany(data[at]) ? GROUP_OF_MANY : GROUP));
+  }
+
+  /** Whether records of a kind are a matcher's, for any number of one group's subscriptions. */
+  public static boolean namesMany(byte kind) {
+    return kind == WIDEN || kind == FILL || kind == SLEEP || kind == KEEP;
   }
 
   public static int k(byte[] data, int at) {
@@ -378,6 +390,7 @@ public final class Records {
           case REMOVE -> isWorded(data, at, length) && Removal.isSound(data, at, length);
           case WIDEN -> !Widen.read(data, at, length).entries().isEmpty();
           case FILL -> !Fill.read(data, at, length).entries().isEmpty();
+          case SLEEP, KEEP -> Roll.read(data, at, length).subscriptions().length > 0;
           case NOTE -> length == 1 || Renewal.is(data, at, length);
           default -> false;
         };

@@ -174,8 +174,8 @@ public final class WholeTick {
 
   /**
    * Fills a batch again and again. A post with many terms {@link RecordBatch#resumes}. A tick with
-   * removes, widens, fills or revisions comes in the order in which an engine must apply it: the
-   * removes after all else but the posts, and the posts last.
+   * removes, revisions or matchers' records comes in the order in which an engine must apply it:
+   * the removes after all else but the posts, and the posts last.
    */
   public final class Slices {
     private final RecordBatch batch;
@@ -203,10 +203,7 @@ public final class WholeTick {
       tick.forEach(
           (_, data, at, _) -> {
             byte kind = Records.kind(data, at);
-            if (kind == Records.REMOVE
-                || kind == Records.WIDEN
-                || kind == Records.FILL
-                || kind == Records.REVISE) {
+            if (kind == Records.REMOVE || Records.namesMany(kind) || kind == Records.REVISE) {
               pass = Pass.CHANGES;
             }
           });

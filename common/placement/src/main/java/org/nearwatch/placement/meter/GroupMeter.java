@@ -128,7 +128,7 @@ final class GroupMeter {
             : Math.max(0, feedToMillis - feedFromMillis) / 1e3;
     double insertions = done.add(counted(), 1).add(countedBefore, -1).get(CostCause.INSERTION);
     done.set(CostCause.SPARE, engine.hasSpares() ? insertions : 0);
-    delivered(insertions * Math.min(1, watchers / (engine.size() + 1e-9)));
+    delivered(insertions * Math.min(1, watchers / (engine.size() - engine.sleepers() + 1e-9)));
     if (seconds <= LONGEST_INTERVAL_SECONDS) {
       learn(seconds);
     }
@@ -156,7 +156,7 @@ final class GroupMeter {
             carried.surgeSlots() + surgeSlots);
     if (carried.seconds() >= SHORTEST_INTERVAL_SECONDS) {
       forecaster.add(carried);
-      forecast = forecaster.forecast(engine.size());
+      forecast = forecaster.forecast(engine.size() - engine.sleepers());
       observedSeconds += carried.seconds();
       sample.expect(carried.done().get(CostCause.PROBE) / carried.seconds());
       carried = new Forecaster.Interval(0, new Work(), 0, 0);

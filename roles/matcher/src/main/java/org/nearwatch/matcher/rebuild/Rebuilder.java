@@ -334,7 +334,7 @@ public final class Rebuilder {
 
     private boolean isFor(Group group, int record) {
       return switch (batch.kind(record)) {
-        case Records.WIDEN, Records.FILL ->
+        case Records.WIDEN, Records.FILL, Records.SLEEP, Records.KEEP ->
             Records.group(batch.array(record), batch.offset(record)) == group.id();
         default -> batch.isPostOrRemove(record);
       };

@@ -160,8 +160,8 @@ final class Needs {
         other.deferred.remove(want.subscription());
         wasDue |= other.due.remove(want.subscription());
       }
-      if (wasDue && urgency == Urgency.SHORT_AND_WATCHED) {
-        // The source has had its time, and does not know of this copy's reader.
+      if ((wasDue || want.isDormant()) && urgency == Urgency.SHORT_AND_WATCHED) {
+        // The source has had its time or wants nothing, and does not know of this copy's reader.
         queue.due.add(want.subscription());
       } else {
         queue.deferred.put(want.subscription(), nowMillis);

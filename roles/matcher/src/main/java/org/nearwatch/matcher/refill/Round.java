@@ -62,7 +62,7 @@ final class Round {
     size++;
     if (want.needsWiden()) {
       widening.computeIfAbsent(needs, _ -> new ArrayList<>()).add(want);
-      terms += want.terms().length;
+      terms += want.terms().length + want.widenEntry().words().length / Integer.BYTES;
       return;
     }
     ByteBuffer subscribe = ByteBuffer.wrap(want.subscribe());

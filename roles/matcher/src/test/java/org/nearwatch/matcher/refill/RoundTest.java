@@ -66,7 +66,8 @@ class RoundTest {
       var facts = new SubscribeFacts(4, false, far, spellings, new int[0], new byte[0], where);
       byte[] subscribe =
           Records.subscribe((i / crowd) << 20, i % crowd, 1, words, facts, new byte[0]);
-      round.add(needs, new Want(i + 1, 1, far, 5, 0, subscribe, new int[0], true, false));
+      round.add(
+          needs, new Want(i + 1, 1, far, 5, 0, subscribe, new int[0], true, false, false, false));
     }
     return round;
   }

@@ -98,6 +98,8 @@ class SurveyTest {
         subscribe,
         new int[0],
         true,
+        false,
+        false,
         false);
   }
 

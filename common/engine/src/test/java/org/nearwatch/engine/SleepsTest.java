@@ -1,0 +1,69 @@
+package org.nearwatch.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.nearwatch.core.record.Roll;
+import org.nearwatch.core.record.Terms;
+import org.nearwatch.core.record.Widen;
+
+class SleepsTest {
+  private final Hand hand = new Hand();
+  private final long subscription = hand.play(Hand.search("a\nb c"));
+  private final long first = hand.post(10, "a");
+
+  private void sleep(long idleAt) {
+    hand.play(Roll.sleep(0, idleAt, subscription).toRecord());
+  }
+
+  private long widen(Widen.Entry entry) {
+    return hand.play(new Widen(0, List.of(entry)).toRecord());
+  }
+
+  private long wake() {
+    hand.engine.setWatched(subscription, true);
+    return widen(Objects.requireNonNull(hand.engine.want(subscription)).widenEntry());
+  }
+
+  @Test
+  void aSleeperHasNoTermsAndWantsNothingUntilItIsWatched() {
+    sleep(0);
+    hand.reload();
+    long nearer = hand.post(5, "a");
+
+    assertThat(hand.engine.termCount()).isZero();
+    assertThat(hand.engine.candidates()).isZero();
+    assertThat(hand.view(subscription).isShort()).isTrue();
+    assertThat(hand.engine.want(subscription)).isNull();
+
+    hand.fill(subscription, wake(), nearer, 5);
+    assertThat(hand.result(subscription)).containsExactly(nearer);
+  }
+
+  @Test
+  void aKeepVoidsTheSleepsThatWereDecidedBeforeIt() {
+    long kept = hand.play(Roll.keep(0, subscription).toRecord());
+    hand.reload();
+
+    sleep(kept - 1);
+    assertThat(hand.result(subscription)).containsExactly(first);
+
+    sleep(kept);
+    assertThat(hand.view(subscription).isAsleep()).isTrue();
+  }
+
+  @Test
+  void trapALateFillOrPlainWidenWakesNothing() {
+    var plain = new Widen.Entry(subscription, 0, 0, 1, new int[] {Terms.of("a"), Terms.of("b c")});
+    long open = widen(plain);
+    sleep(0);
+
+    hand.fill(subscription, open, first, 10);
+    widen(plain);
+
+    assertThat(hand.view(subscription).isAsleep()).isTrue();
+    assertThat(hand.result(subscription)).isEmpty();
+  }
+}

@@ -1,0 +1,5 @@
+/** Chooses which subscriptions sleep, and says which are in use. Start with {@code Bedtime}. */
+@NullMarked
+package org.nearwatch.matcher.sleep;
+
+import org.jspecify.annotations.NullMarked;
