@@ -150,6 +150,10 @@ final class Directory implements Source.Attention {
     return highestTick;
   }
 
+  FeedClock passes() {
+    return passes;
+  }
+
   Pace pace() {
     return pace;
   }
@@ -208,7 +212,7 @@ final class Directory implements Source.Attention {
   private void hurry(RemoteCopy copy, long overdue) {
     looksOwed++;
     if (copy.position() < overdue && copy.source.uses(copy)) {
-      hurryAllowance -= copy.source.hurry(passes, hurryAllowance);
+      hurryAllowance -= copy.source.hurry(hurryAllowance);
     }
   }
 

@@ -206,7 +206,7 @@ final class MatcherLink implements LinkHandler {
               int group = in.varint();
               RemoteCopy copy = before.remove(serial);
               if (copy == null) {
-                copy = new RemoteCopy(this, serial, directory.source(group));
+                copy = new RemoteCopy(this, serial, directory.source(group), directory.passes());
                 newCopies.add(copy);
               }
               return copy;

@@ -15,13 +15,16 @@ final class RemoteCopy {
   final Source source;
   Front front = new Front();
 
+  private final FeedClock clock;
+  private final Lateness lateness = new Lateness();
   private long mark;
   private int reviewsSinceMark;
   private boolean lagging;
   private int soundReviews;
   private boolean late;
 
-  RemoteCopy(MatcherLink link, int serial, Source source) {
+  RemoteCopy(MatcherLink link, int serial, Source source, FeedClock clock) {
+    this.clock = clock;
     this.link = link;
     this.serial = serial;
     this.source = source;
@@ -37,6 +40,7 @@ final class RemoteCopy {
    */
   void review(long best, long expected) {
     late = position() < expected;
+    lateness.note(position(), clock);
     if (position() >= mark) {
       lagging = reviewsSinceMark >= LAGGING_REVIEWS;
       mark = best;
@@ -45,6 +49,16 @@ final class RemoteCopy {
       lagging |= ++reviewsSinceMark == LAGGING_REVIEWS;
     }
     soundReviews = isSound() ? Math.min(soundReviews + 1, Short.MAX_VALUE) : 0;
+  }
+
+  /** Whether it has all the last second been less than half as late as the other is now. */
+  boolean isWellAheadOf(RemoteCopy other) {
+    return 2 * lateness.worstMillis(position(), clock) < clock.ageMillis(other.position());
+  }
+
+  /** Whether it has all the last second been no later than the other is now. */
+  boolean isAheadOf(RemoteCopy other) {
+    return lateness.worstMillis(position(), clock) <= clock.ageMillis(other.position());
   }
 
   boolean isLate() {

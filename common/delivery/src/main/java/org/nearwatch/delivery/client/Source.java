@@ -16,9 +16,10 @@ import org.nearwatch.delivery.CopyDirectory;
  *
  * <p>Any copy gives right answers, so the choice is only about time. A copy is left when it is
  * silent or lags and another is sound, or sooner if another is well ahead and the gateway can spare
- * the requests. The preferred copy, which spreads the load, gets its watches back only after some
- * seconds of keeping up, so a shaky one causes no flapping. A read is cheap to move, so it goes to
- * whichever copy can answer it.
+ * the requests. Copies that are all late pass one another at every step, so the other is judged by
+ * its {@link Lateness}. The preferred copy, which spreads the load, gets its watches back only
+ * after some seconds of keeping up, so a shaky one causes no flapping. A read is cheap to move, so
+ * it goes to whichever copy can answer it.
  */
 final class Source {
   /** Knows which sources need to be looked at. Most do not. */
@@ -268,16 +269,16 @@ final class Source {
   }
 
   /**
-   * Leaves a late copy for one that is less than half as late, if that takes no more than {@code
-   * mostRequests}, and says how many it took.
+   * Leaves a late copy for one that is well ahead, if that takes no more than {@code mostRequests},
+   * and says how many it took.
    */
-  int hurry(FeedClock clock, int mostRequests) {
+  int hurry(int mostRequests) {
     RemoteCopy ahead = hurried || reviewsOnCopy < SETTLING_REVIEWS ? null : ahead();
     if (copy == null
         || ahead == null
         || !ahead.isSound()
         || interests.size() > mostRequests
-        || 2 * clock.ageMillis(ahead.position()) >= clock.ageMillis(copy.position())) {
+        || !ahead.isWellAheadOf(copy)) {
       return 0;
     }
     attention.stir(this);
@@ -334,9 +335,13 @@ final class Source {
       }
       best = best == null || MERIT.compare(each, best) > 0 ? each : best;
     }
-    if (best != null && (copy == null || (!copy.isSound() && best.isSound()))) {
+    if (best != null && (copy == null || shouldLeave(copy, best))) {
       use(best);
     }
+  }
+
+  private static boolean shouldLeave(RemoteCopy used, RemoteCopy other) {
+    return !used.isSound() && other.isSound() && (used.link.isSilent() || other.isAheadOf(used));
   }
 
   private void use(@Nullable RemoteCopy next) {
