@@ -91,7 +91,10 @@ public final class DeliveryProtocol {
   /** A flag of WATCH: its group lacks a copy, so it may use the room that is kept for a loss. */
   public static final int STANDS_IN = 8;
 
-  /** A flag of WATCH: a RESULT has every body if it has lost a match to a removal since known. */
+  /**
+   * A flag of WATCH: after a removal since known, a RESULT has every body from the rank of the
+   * first match that is gone, or from rank 0 if it is the first RESULT.
+   */
   public static final int RESENDS = 16;
 
   /** A flag of WATCH: its answer is to show whether a new reader reads at all. */

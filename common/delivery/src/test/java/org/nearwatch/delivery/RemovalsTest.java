@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.nearwatch.core.record.Fill;
 import org.nearwatch.core.record.SubscriptionKey;
 
@@ -97,6 +99,21 @@ class RemovalsTest {
     sink.allow(Long.MAX_VALUE);
 
     assertThat(fresh(sink).results).isOne();
+  }
+
+  /** A sixth post moves up into the result, and its body is read too. */
+  @ParameterizedTest(name = "{0} posts, of which rank {1} goes")
+  @CsvSource({"5, 0, 4", "5, 2, 2", "5, 4, 0", "6, 0, 5", "6, 2, 3", "6, 4, 1"})
+  void aRemovalReadsNoBodyOfTheMatchesBeforeIt(int count, int rank, int reads) {
+    SubscriptionKey key = rig.subscribe(1, 5);
+    List<Long> posts = ladder(count);
+    CheckedSink sink = fresh(rig.watchCompact(List.of(key), 0));
+    rig.matchers.forEach(matcher -> matcher.coldThrough = feed.position());
+
+    feed.remove(posts.get(rank));
+
+    assertThat(fresh(sink).added).isEqualTo(posts.subList(rank + 1, count));
+    assertThat(rig.serving().coldReads).isEqualTo(reads);
   }
 
   @Test

@@ -223,11 +223,9 @@ final class FrameWriter {
     metOverdue = false;
     byte[] subscribe =
         request.isRead ? find(request, request.subscription, RankedMatch.NO_SHARD, fetched) : null;
-    long bodiesAfter = request.bodiesAfter(lostAt);
-    int mask = 0;
+    int mask = request.neededBodies(order, entered, count, lostAt);
     for (int rank = 0; rank < count; rank++) {
-      if (entered[rank] > bodiesAfter) {
-        mask |= 1 << rank;
+      if ((mask & 1 << rank) != 0) {
         numbers[rank] = bodyNumbers.get(order[rank]);
         int shard = isDated ? shards[rank] : RankedMatch.NO_SHARD;
         records[rank] = numbers[rank] > 0 ? null : find(request, order[rank], shard, fetched);
@@ -260,6 +258,7 @@ final class FrameWriter {
     credit.spendOnResult(
         out.size() - start, Integer.bitCount(mask), request.state == Request.State.DIRTY);
     request.sent(changedAt);
+    request.sentOrder(order, isDated ? count : 0);
     tally.results++;
     return true;
   }

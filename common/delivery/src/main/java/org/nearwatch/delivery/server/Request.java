@@ -29,6 +29,8 @@ final class Request implements WarmedMap.Value {
           .thenComparingInt(request -> request.gateway.number)
           .thenComparingLong(request -> request.id);
 
+  private static final long[] NO_POSTS = {};
+
   enum State {
     EARLY,
     OWED,
@@ -71,6 +73,9 @@ final class Request implements WarmedMap.Value {
 
   @Nullable Request next;
 
+  /** With {@link DeliveryProtocol#RESENDS}, the last order that was sent in answer to it. */
+  private long[] sentOrder = NO_POSTS;
+
   Request(
       GatewayLink gateway,
       long id,
@@ -97,11 +102,28 @@ final class Request implements WarmedMap.Value {
     return (flags & flag) != 0;
   }
 
-  /** The gateway needs the bodies of the matches that entered after this position. */
-  long bodiesAfter(long lostAt) {
-    return has(DeliveryProtocol.ALL_BODIES) || (has(DeliveryProtocol.RESENDS) && lostAt > known)
-        ? 0
-        : known;
+  /** A bit for each rank of a result whose body the gateway needs. */
+  int neededBodies(long[] order, long[] entered, int count, long lostAt) {
+    boolean resends = has(DeliveryProtocol.RESENDS) && lostAt > known;
+    int mask = 0;
+    int kept = 0;
+    for (int rank = 0; rank < count; rank++) {
+      // It never passes a match that is gone, so all those behind that one are sent again.
+      boolean stays = resends && kept < sentOrder.length && sentOrder[kept] == order[rank];
+      kept += stays ? 1 : 0;
+      if (has(DeliveryProtocol.ALL_BODIES) || entered[rank] > known || (resends && !stays)) {
+        mask |= 1 << rank;
+      }
+    }
+    return mask;
+  }
+
+  /** Notes the order of a result that was sent, and whose posts can leave. */
+  void sentOrder(long[] order, int count) {
+    if (has(DeliveryProtocol.RESENDS)) {
+      sentOrder = sentOrder.length == count ? sentOrder : new long[count];
+      System.arraycopy(order, 0, sentOrder, 0, count);
+    }
   }
 
   /** Notes that a result was sent, which last changed at this position. */
