@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,18 +28,12 @@ class LateCopiesTest {
       rig.traffic = () -> rig.postNearer(rig.feed.ticks.size() % GROUPS + 1);
       rig.world.runFor(1000);
       rig.matchers.forEach(matcher -> step(rig, matcher, stepMillis, switchMillis, 0));
-      long worst = 0;
       for (long end = rig.world.nowMillis() + RUN_MILLIS; rig.world.nowMillis() < end; ) {
-        long start = rig.world.nowMillis();
         long goal = rig.feed.position();
         rig.world.runFor(Rig.TICK_MILLIS);
         rig.world.await("progress", 60_000, () -> sinks.stream().allMatch(s -> s.progress >= goal));
-        worst = Math.max(worst, rig.world.nowMillis() - start);
       }
       long switches = rig.figure("copy_switches_total");
-      System.out.printf(
-          "steps %d+%d ms, seed %d: %d switches, worst wait %d ms%n",
-          stepMillis, switchMillis, seed, switches, worst);
       // A group may go back to its preferred copy and leave it again every 5 s.
       assertThat(switches).isLessThanOrEqualTo(GROUPS * 2 * RUN_MILLIS / 5000);
     }
@@ -58,6 +53,23 @@ class LateCopiesTest {
     for (int n = 0; n < 20; n++) {
       rig.awaitFresh(sink, 1200);
     }
+  }
+
+  @Test
+  void aCopyThatCatchesUpATickAtATimeSkipsMostOfItsChanges() {
+    Rig rig = new Rig(2, 1);
+    CheckedSink sink = rig.watch(List.of(rig.subscribe(1, 1)));
+    rig.awaitFresh(sink, 1000);
+    rig.matchers.forEach(matcher -> matcher.stalled = true);
+    rig.traffic = () -> rig.postNearer(1);
+    rig.world.runFor(64 * Rig.TICK_MILLIS);
+    rig.traffic = () -> {};
+    long before = rig.matchersFigure("results_sent_total");
+
+    rig.matchers.forEach(matcher -> matcher.stalled = false);
+    rig.awaitFresh(sink, 1000);
+
+    assertThat(rig.matchersFigure("results_sent_total") - before).isBetween(1L, 16L);
   }
 
   /** Catches up, and then takes no ticks for a time that grows with the switches since the last. */

@@ -143,7 +143,7 @@ final class TestMatcher {
           && (end & ((1 << skip) - 1)) != 0) {
         end++;
       }
-      step(end);
+      step(end, goal - end);
     }
   }
 
@@ -155,12 +155,12 @@ final class TestMatcher {
     return feed.ticks.get(tick).position();
   }
 
-  private void step(int end) {
+  private void step(int end, int ticksWaiting) {
     long to = feed.ticks.get(end).position();
     engines.forEach(
         (group, engine) -> {
           apply(engine, group, position(), to);
-          server.advanced(group, end, to);
+          server.advanced(group, end, to, ticksWaiting);
         });
     tick = end;
     reconcile();

@@ -68,12 +68,6 @@ public final class RouteClient {
   /** However busy a matcher is, routes that are behind take this many ticks to the others' one. */
   private static final int CATCH_UP_PACE = 3;
 
-  /**
-   * Long steps suit a crowd of newcomers; short ones keep a catch-up from delaying live copies. So
-   * routes that are behind get a share of a long step, by their number.
-   */
-  private static final int LIVE_STEP_PICKS = 200_000;
-
   /** Some milliseconds of work, beside which the fixed cost of a step is small. */
   private static final int LEAST_STEP_PICKS = 10_000;
 
@@ -95,6 +89,7 @@ public final class RouteClient {
   private final Publisher publisher;
   private final SortedMap<Integer, ClientRoute> routes = new TreeMap<>();
   private final RouteStep step = new RouteStep();
+  private final StepSize stepSize = new StepSize();
 
   /** Makes this matcher's ranks unlike the others', so that each narrows half its groups. */
   private final long salt;
@@ -132,6 +127,7 @@ public final class RouteClient {
 
   /** Learns the routers. Those that are draining are used only while no other is heard. */
   public void follow(Plan plan) {
+    stepSize.keepBrief(plan.hasStore());
     List<Member> all = plan.withRole(Role.ROUTER);
     everyRouter = all.isEmpty() ? listedRouters : all.stream().map(Member::node).toList();
     staying = all.stream().filter(member -> !member.draining()).map(Member::node).toList();
@@ -320,6 +316,7 @@ public final class RouteClient {
       astray.forEach(this::trimmed);
       return 1;
     }
+    long beganNanos = loop.nowNanos();
     step.begin(moving);
     stride.tickMessages().forEach(step::add);
     long lagTicks = pool.newestTick() - step.tick();
@@ -330,6 +327,10 @@ public final class RouteClient {
     recordsReceived += step.records();
     listener.onStep(step);
     step.end();
+    if (leader.caughtUp) {
+      int picks = stride.tickMessages().stream().mapToInt(TickMessage::pickCount).sum();
+      stepSize.took(picks, loop.nowNanos() - beganNanos);
+    }
     for (Step planned : stride.tickMessages().getLast().steps) {
       planned.raise(level);
       for (ClientRoute route : moving) {
@@ -353,11 +354,12 @@ public final class RouteClient {
             || (tickMessage.start > route.position && route.mayLeapTo(tickMessage.start)));
   }
 
+  /** Routes that are behind get a share of a long step, so that they do not delay live ones. */
   private int stepPicks(List<ClientRoute> moving) {
     if (moving.stream().anyMatch(route -> route.caughtUp)) {
-      return LIVE_STEP_PICKS;
+      return stepSize.picks();
     }
-    return Math.max(LEAST_STEP_PICKS, LIVE_STEP_PICKS / routes.size() * moving.size());
+    return Math.max(LEAST_STEP_PICKS, StepSize.MOST_PICKS / routes.size() * moving.size());
   }
 
   private void trimmed(ClientRoute route) {

@@ -70,6 +70,14 @@ public final class RouteStep {
     wallMillis = tickMessage.wallMillis;
   }
 
+  /** How many further ticks have come for these copies, and wait for their next steps. */
+  public int ticksWaiting() {
+    return (int)
+        routes.getFirst().awaited.stream()
+            .takeWhile(each -> each.ask().tickMessage != null)
+            .count();
+  }
+
   private Phrases keywords() {
     var keywords = new Phrases();
     routes.forEach(route -> route.engine.forEachKeyword(keywords::add));

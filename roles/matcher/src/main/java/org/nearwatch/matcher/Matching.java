@@ -278,8 +278,9 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
       work.run(step);
       storeBodies(batch);
     }
+    int ticksWaiting = step.ticksWaiting();
     for (int i = 0; i < step.copies(); i++) {
-      delivery.advanced(step.group(i), step.tick(), step.position());
+      delivery.advanced(step.group(i), step.tick(), step.position(), ticksWaiting);
     }
     delivery.flush();
     sheet.endBatch();

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.delivery.Bodies;
 import org.nearwatch.delivery.DeliveryProtocol;
@@ -113,11 +114,20 @@ public final class DeliveryServer {
    * in the same task, once the step's bodies can be read. A group not on offer is ignored.
    */
   public void advanced(int group, long tick, long position) {
+    advanced(group, tick, position, 0);
+  }
+
+  /**
+   * The same for a copy whose next ticks have come already. The more they are, the more of its
+   * changes it skips, so a matcher that is behind has less to do, and so have its gateways.
+   */
+  public void advanced(int group, long tick, long position, int ticksWaiting) {
     overdue.reached(position);
     ServedCopy copy = byGroup.get(group);
     if (copy == null) {
       return;
     }
+    copy.stride = Integer.highestOneBit(Math.clamp(ticksWaiting / 2, 1, Tick.LONGEST_STRIDE));
     if (copy.position != position) {
       copy.advance(tick, position, loop.nowMillis());
       steps++;

@@ -192,7 +192,8 @@ final class GatewayLink {
     return Math.max(credit.stride(nowMillis), mayWait ? 2 : 1);
   }
 
-  private static boolean isDue(ServedCopy copy, long sinceTick, int stride) {
+  private static boolean isDue(ServedCopy copy, long sinceTick, int linksStride) {
+    int stride = Math.max(copy.stride, linksStride);
     return stride == 1 || copy.tick / stride != sinceTick / stride;
   }
 

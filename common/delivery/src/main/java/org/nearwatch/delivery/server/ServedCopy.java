@@ -26,6 +26,9 @@ final class ServedCopy {
 
   long position;
 
+  /** It sends changes only at ticks whose numbers are multiples of this. */
+  int stride = 1;
+
   private final WarmedMap<Request> watched = new WarmedMap<>();
   private final TreeSet<Request> early = new TreeSet<>(Request.BY_FLOOR);
 
