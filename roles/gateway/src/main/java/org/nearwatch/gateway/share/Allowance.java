@@ -38,7 +38,7 @@ final class Allowance {
   private static final double TRUST_DOUBLES_MILLIS = 500;
 
   /** Writes beyond the usual rate may cost many times their price, until their bill comes. */
-  private static final double MOST_GROWTH = 1.5;
+  static final double MOST_GROWTH = 1.5;
 
   /** Bills and prices may be wrong or missing. No more is let in than takes this long to match. */
   private static final double LONGEST_QUEUE_MILLIS = 10_000;

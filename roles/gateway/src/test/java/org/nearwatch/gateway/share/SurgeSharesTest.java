@@ -85,6 +85,25 @@ class SurgeSharesTest {
     assertThat(posts.refused).isZero();
   }
 
+  /** The surge fits. But just before it, the posts were dear for a moment, and held the churn. */
+  @Test
+  void aSlowSpellThatHasPassedDoesNotKeepASurgeOut() {
+    Poster posts = pipeline.poster(40, 0.005).steadily(58_000);
+    Poster subscribes = pipeline.subscriber(0.002).steadily(4000);
+    pipeline.run(15);
+    posts.millisEach = 0.04;
+    pipeline.run(1);
+    posts.millisEach = 0.005;
+    pipeline.run(3);
+    subscribes.forget();
+
+    subscribes.aSecond = 32_500;
+    pipeline.run(10);
+
+    assertThat(subscribes.refused).isZero();
+    assertThat(subscribes.worstMillis).isLessThan(2000);
+  }
+
   @Test
   void aFloodOfPostsIsNoReasonToHoldASurge() {
     Poster subscribes = pipeline.subscriber(0.005).steadily(2500);
