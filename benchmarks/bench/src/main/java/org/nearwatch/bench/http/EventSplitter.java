@@ -1,6 +1,7 @@
 package org.nearwatch.bench.http;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -10,6 +11,7 @@ public final class EventSplitter {
   /** It holds a result of twenty of the longest posts, and bounds a stream that ends no event. */
   private static final int MAX_EVENT_BYTES = 1 << 20;
 
+  private static final byte NEWLINE = '\n';
   private static final byte[] EVENT = "event:".getBytes(StandardCharsets.US_ASCII);
   private static final byte[] ID = "id:".getBytes(StandardCharsets.US_ASCII);
   private static final byte[] DATA = "data:".getBytes(StandardCharsets.US_ASCII);
@@ -47,17 +49,19 @@ public final class EventSplitter {
     }
     more.readBytes(bytes, scanFrom, size - scanFrom);
     int eventStart = 0;
-    for (int i = scanFrom; i < size; i++) {
-      if (bytes[i] == '\n') {
-        int lineEnd = i > lineStart && bytes[i - 1] == '\r' ? i - 1 : i;
-        if (lineEnd > lineStart) {
-          readField(lineEnd);
-        } else {
-          dispatch();
-          eventStart = i + 1;
-        }
-        lineStart = i + 1;
+    // Netty looks at eight bytes at a time, and a line of results has thousands.
+    ByteBuf all = Unpooled.wrappedBuffer(bytes);
+    for (int i = all.indexOf(scanFrom, size, NEWLINE);
+        i >= 0;
+        i = all.indexOf(i + 1, size, NEWLINE)) {
+      int lineEnd = i > lineStart && bytes[i - 1] == '\r' ? i - 1 : i;
+      if (lineEnd > lineStart) {
+        readField(lineEnd);
+      } else {
+        dispatch();
+        eventStart = i + 1;
       }
+      lineStart = i + 1;
     }
     size -= eventStart;
     lineStart -= eventStart;

@@ -45,8 +45,8 @@ public final class ShareRun {
   /** Waiting adds little to a stage, such as the time of loading. */
   private static final Duration POLL = Duration.ofMillis(20);
 
-  /** On a large machine, the bench leaves the other cores to a cluster beside it. */
-  private static final int MAX_STREAM_LOOPS = 4;
+  /** Under half of the surge of {@code market} kept four loops 44% busy. */
+  private static final int MAX_STREAM_LOOPS = 8;
 
   /** Time for every share to learn the agreed beginning before it comes. */
   private static final int AGREEMENT_MILLIS = 4_000;
