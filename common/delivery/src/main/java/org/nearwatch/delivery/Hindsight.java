@@ -23,6 +23,11 @@ public interface Hindsight {
    */
   void recall(Retrospect question, Consumer<@Nullable DatedResult> done);
 
+  /** The same store for the reads of results that no copy keeps. They wait behind no recall. */
+  default Hindsight forReads() {
+    return this;
+  }
+
   /** Whether one more question is likely to be answered in time for a {@code progress}. */
   default boolean isPrompt() {
     return true;

@@ -31,6 +31,8 @@ final class FrameWriter {
     GONE,
     /** An earlier result was written, with a HOLD. The present one is still owed. */
     RECALLED,
+    /** It is a read, and the store is to be asked. */
+    DORMANT,
     /** The result waits for the store. Whoever needs to know that has been sent a HOLD. */
     SHORT,
     /**
@@ -152,6 +154,16 @@ final class FrameWriter {
         return writeRecall(request, recall, fetched);
       }
     }
+    if (request.isRead && request.copy.engine.isDormant(request.subscription)) {
+      Recalls.Recall recall = request.recalled;
+      if (recall == null) {
+        return Outcome.DORMANT;
+      } else if (recall.result != null) {
+        load(recall.result);
+        return writeLoaded(request, recall.tick, recall.position, recall.position, fetched);
+      }
+      // The store cannot tell its past, so the read wakes the result as a watch would.
+    }
     if (view.isShort()) {
       if (isChange || request.isRead) {
         hold(request, before);
@@ -159,7 +171,11 @@ final class FrameWriter {
       return Outcome.SHORT;
     }
     load(view);
-    if (!write(request, request.copy.tick, request.copy.position, before, fetched)) {
+    return writeLoaded(request, request.copy.tick, request.copy.position, before, fetched);
+  }
+
+  private Outcome writeLoaded(Request request, long tick, long position, long before, Long2ObjectFunction<byte[]> fetched) {
+    if (!write(request, tick, position, before, fetched)) {
       return Outcome.COLD;
     }
     sendIfFull();

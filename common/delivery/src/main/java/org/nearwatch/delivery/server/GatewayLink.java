@@ -269,24 +269,42 @@ final class GatewayLink {
   /** {@code unavailable} are the positions that its fetch, which has just ended, did not get. */
   private void answer(
       Request request, Long2ObjectFunction<byte[]> fetched, LongPredicate unavailable) {
-    if (settle(request, frame.answer(request, request.copy.position, fetched))) {
+    Outcome outcome = frame.answer(request, request.copy.position, fetched);
+    if (outcome == Outcome.DORMANT) {
+      readFromStore(request);
+    } else if (settle(request, outcome)) {
       unreported = true;
     } else if (frame.metOverdue() || Arrays.stream(frame.missing()).anyMatch(unavailable)) {
-      request.state = State.FETCHING;
       // A recalled post may have been erased since, and no sweep takes one out of the past.
       request.copy.recalls.forget(request);
-      loop.schedule(
-          RETRY_MILLIS,
-          () -> {
-            if (request.state == State.FETCHING) {
-              owe(request);
-            }
-          });
+      request.recalled = null;
+      retryLater(request);
     } else if (server.places.mayFetch(fetches)) {
       fetch(request, frame.stillNeeded(request, fetched));
     } else {
       request.state = State.OWED;
       cold.add(request);
+    }
+  }
+
+  private void readFromStore(Request read) {
+    read.state = State.FETCHING;
+    if (read.copy.recalls.read(read, () -> oweIfFetching(read))) {
+      tally.dormantReads++;
+    } else {
+      frame.hold(read, read.copy.position);
+      retryLater(read);
+    }
+  }
+
+  private void retryLater(Request request) {
+    request.state = State.FETCHING;
+    loop.schedule(RETRY_MILLIS, () -> oweIfFetching(request));
+  }
+
+  private void oweIfFetching(Request request) {
+    if (request.state == State.FETCHING) {
+      owe(request);
     }
   }
 

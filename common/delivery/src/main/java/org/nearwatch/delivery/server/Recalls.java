@@ -1,5 +1,6 @@
 package org.nearwatch.delivery.server;
 
+import java.util.Objects;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -122,15 +123,19 @@ final class Recalls {
     return recall;
   }
 
+  private static Retrospect question(Request request, Recall recall, SubscriptionView view) {
+    return new Retrospect(
+        request.subscription,
+        request.copy.engine.subscribeOf(request.subscription),
+        view.version(),
+        request.known == 0 ? recall.position : request.known,
+        recall.position,
+        view.result());
+  }
+
   private void ask(Request watch, Recall recall, SubscriptionView view) {
     hindsight.recall(
-        new Retrospect(
-            watch.subscription,
-            watch.copy.engine.subscribeOf(watch.subscription),
-            view.version(),
-            watch.known == 0 ? recall.position : watch.known,
-            recall.position,
-            view.result()),
+        question(watch, recall, view),
         result -> {
           recall.result = result;
           if (result == null) {
@@ -139,6 +144,28 @@ final class Recalls {
             watch.copy.relieve(watch);
           }
         });
+  }
+
+  /**
+   * Asks for a dormant result as of the copy's position, at which the subscription stands. That
+   * wakes nothing. It says false, and asks nothing, while the store is down or has a backlog.
+   */
+  boolean read(Request read, Runnable done) {
+    if (!hindsight.forReads().isPrompt()) {
+      return false;
+    }
+    Recall recall = new Recall(read.copy);
+    SubscriptionView view = Objects.requireNonNull(read.copy.engine.view(read.subscription));
+    hindsight
+        .forReads()
+        .recall(
+            question(read, recall, view),
+            result -> {
+              recall.result = result;
+              read.recalled = recall;
+              done.run();
+            });
+    return true;
   }
 
   /** What the watch is to be sent before its present result. */

@@ -12,6 +12,7 @@ import org.nearwatch.delivery.WarmedMap;
  * EARLY    → OWED       the copy reaches the floor
  * OWED     → CLEAN      it is answered; a read, or a subscription that is gone, is then DONE
  * OWED     → FETCHING   a body is not in memory, or is of one of the {@link OverdueMatches}
+ * OWED     → FETCHING   it reads a dormant result, which is asked of the store
  * FETCHING → CLEAN      the bodies have come, and it is answered
  * CLEAN    → DIRTY      its result changes
  * DIRTY    → CLEAN      its present result is sent, at a cut
@@ -64,6 +65,9 @@ final class Request implements WarmedMap.Value {
 
   /** It came here because another copy had failed. */
   boolean isInherited;
+
+  /** Of a read of a dormant result: what the store was asked. With no result, it could not tell. */
+  Recalls.@Nullable Recall recalled;
 
   /** How many watches its stream has. */
   int width;

@@ -8,6 +8,7 @@ final class ServerTally {
   long refusals;
   long results;
   long holds;
+  long dormantReads;
   long bodies;
   long frames;
   long bytes;
@@ -17,6 +18,7 @@ final class ServerTally {
     status.figure("watches_refused_total", refusals);
     status.figure("results_sent_total", results);
     status.figure("results_held_total", holds);
+    status.figure("dormant_reads_total", dormantReads);
     status.figure("bodies_sent_total", bodies);
     status.figure("delivery_frames_total", frames);
     status.figure("delivery_bytes_total", bytes);

@@ -33,6 +33,9 @@ public final class StorePast implements Hindsight {
   /** The share of the store that recalls have, however many fills wait. Those may have more. */
   private static final int MOST_CALLS = 4;
 
+  /** Enough that a read does not wait for the answers to earlier ones. */
+  private static final int MOST_READ_CALLS = 64;
+
   private static final int MOST_QUEUED = 2048;
 
   /** A stream stands still for an answer, and must keep within the 2 s. */
@@ -71,6 +74,8 @@ public final class StorePast implements Hindsight {
   private final Loop loop;
   private final Store store;
   private final Supplier<Backlog> backlog;
+  private final int mostCalls;
+  private @Nullable StorePast reads;
   private final SequencedMap<Subject, Asked> queued = new LinkedHashMap<>();
 
   /** Those that the store has passed over, and those of them that it is being asked alone. */
@@ -81,6 +86,11 @@ public final class StorePast implements Hindsight {
   private boolean isDown;
 
   public StorePast(Loop loop, Store store, Supplier<Backlog> backlog) {
+    this(loop, store, backlog, MOST_CALLS);
+  }
+
+  private StorePast(Loop loop, Store store, Supplier<Backlog> backlog, int mostCalls) {
+    this.mostCalls = mostCalls;
     this.loop = loop;
     this.store = store;
     this.backlog = backlog;
@@ -97,6 +107,12 @@ public final class StorePast implements Hindsight {
             _ -> new Asked(question, loop.nowMillis(), new ArrayList<>(1)))
         .askers()
         .add(done);
+  }
+
+  @Override
+  public Hindsight forReads() {
+    reads = reads == null ? new StorePast(loop, store, () -> Backlog.NONE, MOST_READ_CALLS) : reads;
+    return reads;
   }
 
   @Override
@@ -117,7 +133,7 @@ public final class StorePast implements Hindsight {
     while (isDown && !queued.isEmpty()) {
       queued.pollFirstEntry().getValue().answer(null);
     }
-    while (calls < MOST_CALLS && !queued.isEmpty()) {
+    while (calls < mostCalls && !queued.isEmpty()) {
       List<Asked> some = new ArrayList<>();
       while (some.size() < StoreProtocol.MAX_ITEMS && !queued.isEmpty()) {
         some.add(queued.pollFirstEntry().getValue());

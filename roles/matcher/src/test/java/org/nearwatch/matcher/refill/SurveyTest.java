@@ -124,14 +124,17 @@ class SurveyTest {
       int latE7 = Records.latE7(post, 0);
       int lonE7 = Records.lonE7(post, 0);
       double rank = Sphere.rank(Records.latE7(asked, 0), Records.lonE7(asked, 0), latE7, lonE7);
-      if (question.reach().includes(rank, position)
+      // As if every third were reworded.
+      long since = position % 3 == 0 ? position / 2 : position;
+      if (since > question.after()
+          && question.reach().includes(rank, position)
           && keywords.lines().anyMatch(new PostWords(post)::mentions)
           && Where.passes(where, 0, where.length, post, 0)) {
         all.add(
             new StoredMatch(
                 rank,
                 position,
-                position,
+                since,
                 latE7,
                 lonE7,
                 0,
