@@ -21,6 +21,9 @@ final class Load implements AutoCloseable {
   private static final int PARTS = 3;
   private static final long SEED = 1;
 
+  /** A resume may repeat a result that has slept, and no client can tell whether it has. */
+  private static final List<Promises> OF_THE_AWAKE = List.of(Promises.ALL_CHANGES_MISS_NOTHING, Promises.RESUMES_SEND_ONLY_NEWS);
+
   final Recorder recorder;
   final RandomGateways gateways;
   final RunHistory history;
@@ -28,15 +31,27 @@ final class Load implements AutoCloseable {
   /** How far every part of all changes has come. */
   final LongSupplier changesProgress;
 
+  private final List<Promises> promises;
+
   Load(Cluster cluster) throws Exception {
     this(cluster, POSTS_PER_SECOND, SURGE);
   }
 
+  /** A reader of all changes would keep every subscription awake. */
+  static Load lettingSleep(Cluster cluster) throws Exception {
+    return new Load(cluster, POSTS_PER_SECOND, SURGE, 0);
+  }
+
   Load(Cluster cluster, int postsPerSecond, int surge) throws Exception {
+    this(cluster, postsPerSecond, surge, PARTS);
+  }
+
+  private Load(Cluster cluster, int postsPerSecond, int surge, int parts) throws Exception {
+    promises = Promises.ALWAYS.stream().filter(each -> parts > 0 || !OF_THE_AWAKE.contains(each)).toList();
     gateways = cluster.connect();
     recorder = new Recorder(gateways, SEED);
     history = recorder.history();
-    changesProgress = recorder.followChanges(PARTS, 0);
+    changesProgress = recorder.followChanges(parts, 0);
     recorder.start(postsPerSecond, surge);
   }
 
@@ -82,7 +97,7 @@ final class Load implements AutoCloseable {
                 .filter(stream -> stream.knownAt() > 0)
                 .flatMap(stream -> stream.events().stream())
                 .anyMatch(Event.Result.class::isInstance));
-    List<Verdict> verdicts = Promises.judge(recorder.finish(Programs.PATIENCE), Promises.ALWAYS);
+    List<Verdict> verdicts = Promises.judge(recorder.finish(Programs.PATIENCE), promises);
     System.out.println(Promises.summary(history));
     verdicts.forEach(System.out::println);
     assertThat(verdicts).noneMatch(Verdict::broken).allMatch(verdict -> verdict.checked() > 0);

@@ -36,12 +36,15 @@ final class Needs {
   /** The most urgent first. */
   enum Urgency {
     SHORT_AND_WATCHED,
+    ASLEEP_AND_WATCHED,
     SHORT,
     WATCHED,
     ROUTINE;
 
     static Urgency of(Want want) {
-      if (want.isShort()) {
+      if (want.isAsleep() && want.isWatched()) {
+        return ASLEEP_AND_WATCHED;
+      } else if (want.isShort()) {
         return want.isWatched() ? SHORT_AND_WATCHED : SHORT;
       }
       return want.isWatched() ? WATCHED : ROUTINE;
@@ -54,7 +57,7 @@ final class Needs {
     long patienceMillis(long refillMillis) {
       return switch (this) {
         // The source does not know of this copy's reader.
-        case SHORT_AND_WATCHED, WATCHED -> LEAST_PATIENCE_MILLIS;
+        case SHORT_AND_WATCHED, ASLEEP_AND_WATCHED, WATCHED -> LEAST_PATIENCE_MILLIS;
         case SHORT -> Math.clamp(refillMillis, LEAST_PATIENCE_MILLIS, MOST_PATIENCE_MILLIS);
         case ROUTINE -> MOST_PATIENCE_MILLIS;
       };
@@ -160,7 +163,7 @@ final class Needs {
         other.deferred.remove(want.subscription());
         wasDue |= other.due.remove(want.subscription());
       }
-      if ((wasDue || want.isDormant()) && urgency == Urgency.SHORT_AND_WATCHED) {
+      if ((wasDue || want.isDormant()) && want.isShort() && want.isWatched()) {
         // The source has had its time or wants nothing, and does not know of this copy's reader.
         queue.due.add(want.subscription());
       } else {

@@ -71,6 +71,10 @@ public final class Refiller {
   private final SortedMap<Integer, Needs> byGroup = new TreeMap<>();
 
   private final Lane awaited = new Lane(List.of(Urgency.SHORT_AND_WATCHED, Urgency.WATCHED), false);
+
+  /** However many sleepers are watched at once, no result that is awake waits behind them. */
+  private final Lane waking = new Lane(List.of(Urgency.ASLEEP_AND_WATCHED), false);
+
   private final Lane urgent = new Lane(List.of(Urgency.SHORT), false);
   private final Lane routine = new Lane(List.of(Urgency.ROUTINE), true);
 
@@ -121,6 +125,7 @@ public final class Refiller {
       }
     }
     awaited.advance();
+    waking.advance();
     urgent.advance();
     routine.advance();
     askCostly();
@@ -128,6 +133,7 @@ public final class Refiller {
 
   private void askCostly() {
     askCostly(awaited.passedOver);
+    askCostly(waking.passedOver);
     askCostly(urgent.passedOver);
     askCostly(routine.passedOver);
   }
@@ -261,13 +267,20 @@ public final class Refiller {
       write(needs, wants, widen.toRecord());
     }
 
+    private void wake(Needs needs, List<Round.Wake> due) {
+      if (!due.isEmpty()) {
+        var entries = due.stream().map(each -> each.want().widenEntry(each.rank())).toList();
+        write(needs, due.stream().map(Round.Wake::want).toList(), new Widen(needs.group, entries).toRecord());
+      }
+    }
+
     private void ask(Round round) {
       List<Question> asked = round.questions();
       if (asked.isEmpty()) {
         return;
       }
       questions += asked.size();
-      if (equals(awaited)) {
+      if (equals(awaited) || equals(waking)) {
         store.nearestPromptly(asked, round.leastPosition(), open(round, answers -> answers));
       } else {
         store.nearest(asked, round.leastPosition(), open(round, answers -> answers));
@@ -307,6 +320,7 @@ public final class Refiller {
         if (!answered.fill().wants.isEmpty()) {
           write(needs, answered.fill().wants, answered.fill().toRecord(needs.group, readAt));
         }
+        wake(needs, answered.wakes());
       }
     }
 
@@ -350,6 +364,7 @@ public final class Refiller {
       needs.onWritten(wants, outcome.position(), back);
       needs.review(loop.nowMillis(), refillTime.millis(loop.nowMillis()));
       awaited.advance();
+      waking.advance();
       urgent.advance();
     }
   }

@@ -16,7 +16,10 @@ import org.nearwatch.engine.Want;
 import org.nearwatch.storage.Question;
 import org.nearwatch.storage.StoredMatch;
 
-/** The wants that are asked for together, of any groups: a widen for each, and one call. */
+/**
+ * The wants that are asked for together, of any groups: a widen for each, and one call. A sleeper is
+ * in the call first, to learn how far to widen, or routers would send it posts from the whole world.
+ */
 final class Round {
   /**
    * A store answers so many in some milliseconds. One that a survey may yet answer is not counted.
@@ -45,7 +48,10 @@ final class Round {
   }
 
   /** What the store's answer came to for one group. */
-  record Answered(FillDraft fill, List<Want> unserved) {}
+  record Answered(FillDraft fill, List<Wake> wakes, List<Want> unserved) {}
+
+  /** A sleeper, and the rank within which its list would be full. */
+  record Wake(Want want, double rank) {}
 
   final Map<Needs, List<Want>> widening = new LinkedHashMap<>();
   private final List<Asking> asking = new ArrayList<>();
@@ -61,8 +67,10 @@ final class Round {
   void add(Needs needs, Want want) {
     size++;
     if (want.needsWiden()) {
-      widening.computeIfAbsent(needs, _ -> new ArrayList<>()).add(want);
       terms += want.terms().length + want.widenEntry().words().length / Integer.BYTES;
+    }
+    if (want.needsWiden() && !want.isAsleep()) {
+      widening.computeIfAbsent(needs, _ -> new ArrayList<>()).add(want);
       return;
     }
     ByteBuffer subscribe = ByteBuffer.wrap(want.subscribe());
@@ -141,7 +149,7 @@ final class Round {
   Collection<Round> passedOver(List<Optional<List<StoredMatch>>> answers) {
     Map<Asked, Round> rounds = new LinkedHashMap<>();
     for (Asking each : asking) {
-      if (isPassedOver(each, answers)) {
+      if (isPassedOver(each, answers) && !each.want().isAsleep()) {
         rounds.computeIfAbsent(each.question(), _ -> new Round()).add(each.needs(), each.want());
       }
     }
@@ -176,17 +184,24 @@ final class Round {
     surveys.forEach(survey -> survey.take(last.next()));
     Map<Needs, Answered> byGroup = new LinkedHashMap<>();
     for (Asking each : asking) {
-      if (isPassedOver(each, answers)) {
-        continue;
-      }
+      Want want = each.want();
       Answered answered =
           byGroup.computeIfAbsent(
-              each.needs(), _ -> new Answered(new FillDraft(), new ArrayList<>()));
+              each.needs(), _ -> new Answered(new FillDraft(), new ArrayList<>(), new ArrayList<>()));
+      if (isPassedOver(each, answers)) {
+        if (want.isAsleep()) {
+          // Its matches are so rare that it reaches far in any case.
+          answered.wakes().add(new Wake(want, want.rank()));
+        }
+        continue;
+      }
       SharedQuestion.Share share = answered.fill().isFull() ? null : shareOf(each, answers);
       if (share == null) {
-        answered.unserved().add(each.want());
+        answered.unserved().add(want);
+      } else if (want.isAsleep()) {
+        answered.wakes().add(new Wake(want, share.bound().rank()));
       } else {
-        answered.fill().add(each.want(), share);
+        answered.fill().add(want, share);
       }
     }
     return byGroup;

@@ -1,5 +1,8 @@
 package org.nearwatch.matcher.refill;
 
+import org.nearwatch.storage.StoredMatch;
+import java.util.Optional;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -46,6 +49,24 @@ class RoundTest {
 
     assertThat(round.questions()).hasSize(1);
     assertThat(new String(round.questions().getFirst().subscribe(), UTF_8)).contains(spellings);
+  }
+
+  @Test
+  void aSleeperIsWokenOnlyAsFarAsFillsItsListWithLaterPosts() {
+    Needs needs = new Needs(0, new Engine(), new Source(1, true, true, true));
+    byte[] subscribe = Records.subscribe(0, 0, 1, "lamp".getBytes(UTF_8), new byte[0]);
+    double far = Double.POSITIVE_INFINITY;
+    Round round = new Round();
+    for (long position : List.of(10L, 20L, 40L)) {
+      round.add(needs, new Want(position, 0, far, 2, position, subscribe, new int[0], true, true, true, true));
+    }
+    assertThat(round.widening).isEmpty();
+    assertThat(round.questions()).hasSize(1);
+
+    var reworded = new StoredMatch(0.1, 50, 15, 0, 0, 0, null);
+    List<StoredMatch> answer = List.of(reworded, new StoredMatch(0.2, 30, 0, 0, 0), new StoredMatch(0.3, 45, 0, 0, 0));
+
+    assertThat(round.shareOut(List.of(Optional.of(answer))).get(needs).wakes()).map(Round.Wake::rank).containsExactly(0.2, 0.3, far);
   }
 
   private static Round gather(int crowd, int spellings, boolean filters) {
