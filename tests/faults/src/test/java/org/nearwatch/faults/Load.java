@@ -22,7 +22,8 @@ final class Load implements AutoCloseable {
   private static final long SEED = 1;
 
   /** A resume may repeat a result that has slept, and no client can tell whether it has. */
-  private static final List<Promises> OF_THE_AWAKE = List.of(Promises.ALL_CHANGES_MISS_NOTHING, Promises.RESUMES_SEND_ONLY_NEWS);
+  private static final List<Promises> OF_THE_AWAKE =
+      List.of(Promises.ALL_CHANGES_MISS_NOTHING, Promises.RESUMES_SEND_ONLY_NEWS);
 
   final Recorder recorder;
   final RandomGateways gateways;
@@ -47,7 +48,8 @@ final class Load implements AutoCloseable {
   }
 
   private Load(Cluster cluster, int postsPerSecond, int surge, int parts) throws Exception {
-    promises = Promises.ALWAYS.stream().filter(each -> parts > 0 || !OF_THE_AWAKE.contains(each)).toList();
+    promises =
+        Promises.ALWAYS.stream().filter(each -> parts > 0 || !OF_THE_AWAKE.contains(each)).toList();
     gateways = cluster.connect();
     recorder = new Recorder(gateways, SEED);
     history = recorder.history();

@@ -1,19 +1,19 @@
 package org.nearwatch.faults;
 
-import org.nearwatch.faults.record.ApiJson;
-import java.net.http.HttpResponse.BodyHandlers;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpRequest;
-import java.net.http.HttpClient;
-import static org.nearwatch.faults.Programs.run;
-import static org.nearwatch.faults.Programs.nearwatch;
-import java.util.stream.Stream;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.nearwatch.faults.Programs.nearwatch;
+import static org.nearwatch.faults.Programs.run;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.nearwatch.faults.record.ApiJson;
 
 /** Subscriptions fall asleep within seconds, and clients keep reading and waking them. */
 class SleepingIT {
@@ -70,7 +70,10 @@ class SleepingIT {
       assertThat(total(cluster.awaitHealthy(), WAKES)).isZero();
 
       Path file = cluster.dir.resolve("description.json");
-      run(nearwatch(List.of("backup", next.resolve(StoredClusterIT.BACKUP).toString(), "--cluster=" + file)));
+      run(
+          nearwatch(
+              List.of(
+                  "backup", next.resolve(StoredClusterIT.BACKUP).toString(), "--cluster=" + file)));
       run("cp", file, next.resolve(StoredClusterIT.DESCRIPTION));
     }
     run(nearwatch(StoreFoundingIT.restore(next)));
@@ -94,19 +97,28 @@ class SleepingIT {
 
       awaitAllAsleep(cluster);
       put(cluster, "far", 2);
-      assertThat(resume(cluster, search, known)).singleElement().satisfies(delta -> {
-        assertThat(delta.required("order")).hasSize(2);
-        assertThat(delta.required("added").findValuesAsText("id")).containsExactly("far");
-      });
+      assertThat(resume(cluster, search, known))
+          .singleElement()
+          .satisfies(
+              delta -> {
+                assertThat(delta.required("order")).hasSize(2);
+                assertThat(delta.required("added").findValuesAsText("id")).containsExactly("far");
+              });
       assertThat(total(cluster.awaitHealthy(), WAKES)).isPositive();
     }
   }
 
   /** The deltas before the first progress. */
-  private static List<JsonNode> resume(Cluster cluster, String search, long knownAt) throws Exception {
+  private static List<JsonNode> resume(Cluster cluster, String search, long knownAt)
+      throws Exception {
     long end = cluster.insist("GET", SUBSCRIPTIONS + search, "").required("position").asLong();
-    String watch = "{\"subscriptions\":[\"%s\"],\"delta\":true,\"known_at\":%d,\"min_position\":%d}".formatted(search, knownAt, end);
-    var request = HttpRequest.newBuilder(cluster.urls.getFirst().resolve("/v1/watch")).POST(BodyPublishers.ofString(watch)).build();
+    String watch =
+        "{\"subscriptions\":[\"%s\"],\"delta\":true,\"known_at\":%d,\"min_position\":%d}"
+            .formatted(search, knownAt, end);
+    var request =
+        HttpRequest.newBuilder(cluster.urls.getFirst().resolve("/v1/watch"))
+            .POST(BodyPublishers.ofString(watch))
+            .build();
     try (var client = HttpClient.newHttpClient();
         Stream<String> lines = client.send(request, BodyHandlers.ofLines()).body()) {
       return lines
@@ -132,7 +144,8 @@ class SleepingIT {
   }
 
   private static void awaitAllAsleep(Cluster cluster) throws Exception {
-    cluster.awaitStatus("both copies to sleep", now -> now.path("healthy").asBoolean() && total(now, ASLEEP) == 2);
+    cluster.awaitStatus(
+        "both copies to sleep", now -> now.path("healthy").asBoolean() && total(now, ASLEEP) == 2);
   }
 
   /** Until sleepers have been both read and woken, many times more. */
@@ -141,7 +154,9 @@ class SleepingIT {
     load.awaitTrade();
     cluster.awaitStatus(
         "sleepers to be read and woken",
-        now -> Stream.of(WAKES, "dormant_reads_total").allMatch(figure -> total(now, figure) >= total(before, figure) + 50));
+        now ->
+            Stream.of(WAKES, "dormant_reads_total")
+                .allMatch(figure -> total(now, figure) >= total(before, figure) + 50));
   }
 
   private static long total(JsonNode status, String figure) {

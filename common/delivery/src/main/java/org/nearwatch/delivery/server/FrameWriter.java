@@ -174,7 +174,8 @@ final class FrameWriter {
     return writeLoaded(request, request.copy.tick, request.copy.position, before, fetched);
   }
 
-  private Outcome writeLoaded(Request request, long tick, long position, long before, Long2ObjectFunction<byte[]> fetched) {
+  private Outcome writeLoaded(
+      Request request, long tick, long position, long before, Long2ObjectFunction<byte[]> fetched) {
     if (!write(request, tick, position, before, fetched)) {
       return Outcome.COLD;
     }

@@ -1,9 +1,9 @@
 package org.nearwatch.delivery.server;
 
-import java.util.Objects;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.record.Tick;

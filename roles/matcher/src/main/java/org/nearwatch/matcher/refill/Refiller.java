@@ -270,7 +270,10 @@ public final class Refiller {
     private void wake(Needs needs, List<Round.Wake> due) {
       if (!due.isEmpty()) {
         var entries = due.stream().map(each -> each.want().widenEntry(each.rank())).toList();
-        write(needs, due.stream().map(Round.Wake::want).toList(), new Widen(needs.group, entries).toRecord());
+        write(
+            needs,
+            due.stream().map(Round.Wake::want).toList(),
+            new Widen(needs.group, entries).toRecord());
       }
     }
 

@@ -17,8 +17,9 @@ import org.nearwatch.storage.Question;
 import org.nearwatch.storage.StoredMatch;
 
 /**
- * The wants that are asked for together, of any groups: a widen for each, and one call. A sleeper is
- * in the call first, to learn how far to widen, or routers would send it posts from the whole world.
+ * The wants that are asked for together, of any groups: a widen for each, and one call. A sleeper
+ * is in the call first, to learn how far to widen, or routers would send it posts from the whole
+ * world.
  */
 final class Round {
   /**
@@ -187,7 +188,8 @@ final class Round {
       Want want = each.want();
       Answered answered =
           byGroup.computeIfAbsent(
-              each.needs(), _ -> new Answered(new FillDraft(), new ArrayList<>(), new ArrayList<>()));
+              each.needs(),
+              _ -> new Answered(new FillDraft(), new ArrayList<>(), new ArrayList<>()));
       if (isPassedOver(each, answers)) {
         if (want.isAsleep()) {
           // Its matches are so rare that it reaches far in any case.

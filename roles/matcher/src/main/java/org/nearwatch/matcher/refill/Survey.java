@@ -165,7 +165,8 @@ final class Survey {
         return null;
       }
       StoredMatch match =
-          new StoredMatch(rank, post.position(), post.since(), post.latE7(), post.lonE7(), post.shard(), null);
+          new StoredMatch(
+              rank, post.position(), post.since(), post.latE7(), post.lonE7(), post.shard(), null);
       int found = passes ? Collections.binarySearch(own, match) : 0;
       if (found < 0) {
         own.add(-found - 1, match);

@@ -1,12 +1,11 @@
 package org.nearwatch.matcher.refill;
 
-import org.nearwatch.storage.StoredMatch;
-import java.util.Optional;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,6 +16,7 @@ import org.nearwatch.core.record.Value;
 import org.nearwatch.core.record.Where;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.engine.Want;
+import org.nearwatch.storage.StoredMatch;
 
 class RoundTest {
   private record Source(long position, boolean isServed, boolean isCurrent, boolean isSource)
@@ -58,15 +58,20 @@ class RoundTest {
     double far = Double.POSITIVE_INFINITY;
     Round round = new Round();
     for (long position : List.of(10L, 20L, 40L)) {
-      round.add(needs, new Want(position, 0, far, 2, position, subscribe, new int[0], true, true, true, true));
+      round.add(
+          needs,
+          new Want(position, 0, far, 2, position, subscribe, new int[0], true, true, true, true));
     }
     assertThat(round.widening).isEmpty();
     assertThat(round.questions()).hasSize(1);
 
     var reworded = new StoredMatch(0.1, 50, 15, 0, 0, 0, null);
-    List<StoredMatch> answer = List.of(reworded, new StoredMatch(0.2, 30, 0, 0, 0), new StoredMatch(0.3, 45, 0, 0, 0));
+    List<StoredMatch> answer =
+        List.of(reworded, new StoredMatch(0.2, 30, 0, 0, 0), new StoredMatch(0.3, 45, 0, 0, 0));
 
-    assertThat(round.shareOut(List.of(Optional.of(answer))).get(needs).wakes()).map(Round.Wake::rank).containsExactly(0.2, 0.3, far);
+    assertThat(round.shareOut(List.of(Optional.of(answer))).get(needs).wakes())
+        .map(Round.Wake::rank)
+        .containsExactly(0.2, 0.3, far);
   }
 
   private static Round gather(int crowd, int spellings, boolean filters) {
