@@ -35,7 +35,7 @@ public final class AlertOptions {
   @Option(
       names = "--area-share",
       description = "Share of searches with an area of 4 to 100 points (${DEFAULT-VALUE}).")
-  public double areaShare = 0;
+  public double areaShare = 0.2;
 
   @Option(
       names = "--stock",
