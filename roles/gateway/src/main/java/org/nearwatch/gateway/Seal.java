@@ -1,5 +1,7 @@
 package org.nearwatch.gateway;
 
+import org.nearwatch.gateway.json.JsonOut;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.wire.WireReader;
@@ -65,11 +67,36 @@ public final class Seal {
 
   /** The log must have answered this gateway from the key's position or later. */
   public String idOf(SubscriptionKey key) {
+    return VERSION + wrap.seal(write(key, new WireWriter(Wrap.PLAIN_BYTES)));
+  }
+
+  /** The same for many, in a fraction of the time. */
+  public Ids idsOf(List<SubscriptionKey> keys) {
+    var plain = new WireWriter(keys.size() * Wrap.PLAIN_BYTES);
+    keys.forEach(key -> write(key, plain));
+    return new Ids(wrap.sealAll(plain));
+  }
+
+  /** Some ids, which are taken in turn. */
+  public static final class Ids {
+    private final byte[] texts;
+    private int at;
+
+    private Ids(byte[] texts) {
+      this.texts = texts;
+    }
+
+    public JsonOut writeNext(JsonOut out) {
+      at += Wrap.CHARS;
+      return out.raw(VERSION).raw(texts, at - Wrap.CHARS, Wrap.CHARS);
+    }
+  }
+
+  private WireWriter write(SubscriptionKey key, WireWriter plain) {
     long tag = tagOf(origins.runAt(key.position()));
-    var plain = new WireWriter(Wrap.PLAIN_BYTES);
     plain.i64(key.position() | ((tag >>> Short.SIZE) << POSITION_BITS));
     plain.i32(key.latE7()).i32(key.lonE7()).i32(key.anchor()).u16(key.lane());
-    return VERSION + wrap.seal(plain.u16((int) (tag & 0xffff)));
+    return plain.u16((int) (tag & 0xffff));
   }
 
   /**

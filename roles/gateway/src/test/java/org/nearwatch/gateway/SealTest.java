@@ -1,5 +1,9 @@
 package org.nearwatch.gateway;
 
+import org.nearwatch.gateway.json.JsonOut;
+import java.util.stream.Stream;
+import java.util.SplittableRandom;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import net.jqwik.api.ForAll;
@@ -25,6 +29,22 @@ class SealTest {
     var key = new SubscriptionKey(position, lat, lon, anchor, lane);
     assertThat(SEAL.idOf(key)).matches("s[\\w-]{43}");
     assertThat(SEAL.open(SEAL.idOf(key))).isEqualTo(key);
+  }
+
+  @Test
+  void manyIdsAtOnceAreThoseThatTheJdkMakesSingly() {
+    var random = new SplittableRandom(1);
+    for (int count : new int[] {0, 1, 3, 64, 1001}) {
+      List<SubscriptionKey> keys =
+          Stream.generate(
+                  () ->
+                      new SubscriptionKey(
+                          random.nextLong(1L << 53), random.nextInt(), random.nextInt(), random.nextInt(), random.nextInt(100)))
+              .limit(count)
+              .toList();
+      Seal.Ids ids = SEAL.idsOf(keys);
+      keys.forEach(key -> assertThat(ids.writeNext(new JsonOut())).hasToString(SEAL.idOf(key)));
+    }
   }
 
   @Test

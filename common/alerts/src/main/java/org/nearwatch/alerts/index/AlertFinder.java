@@ -1,5 +1,6 @@
 package org.nearwatch.alerts.index;
 
+import java.util.Comparator;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,8 +23,12 @@ public final class AlertFinder {
   /** A frame ends here, even within a post's alerts. */
   private static final int FRAME_BYTES = 64 << 10;
 
-  /** Or after so many candidates, which take some milliseconds. */
+  /** Or with the post that takes it past so many candidates, which take some milliseconds. */
   private static final int FRAME_CANDIDATES = 50_000;
+
+  private record Hit(long position, AlertSearch search, Alert.Reason reason) {
+    static final Comparator<Hit> IN_ORDER = (one, other) -> Long.compare(one.position, other.position);
+  }
 
   private final AlertIndex index;
   private final Queue<Tick> ticks = new ArrayDeque<>();
@@ -35,10 +40,11 @@ public final class AlertFinder {
   private AlertPlace place;
   private long end;
 
-  /** The post whose candidates are being judged. They are in the order of their positions. */
+  /** The post whose hits are being written. A search may be among them more than once. */
   private @Nullable FedPost current;
 
   private final List<AlertSearch> candidates = new ArrayList<>();
+  private final List<Hit> hits = new ArrayList<>();
   private int next;
   private int budget;
 
@@ -63,9 +69,9 @@ public final class AlertFinder {
   public AlertFrame next() {
     index.settle();
     budget = FRAME_CANDIDATES;
-    while (hasRoom()) {
+    while (frame.bytes() < FRAME_BYTES && (budget > 0 || current != null)) {
       if (current != null) {
-        judge(current);
+        write(current);
       } else if (!posts.isEmpty()) {
         begin(posts.remove());
       } else if (!ticks.isEmpty()) {
@@ -78,10 +84,6 @@ public final class AlertFinder {
     return frame.finish(place);
   }
 
-  private boolean hasRoom() {
-    return budget > 0 && frame.bytes() < FRAME_BYTES;
-  }
-
   private void begin(FedPost fed) {
     if (fed.position() <= place.complete()) {
       return;
@@ -89,39 +91,42 @@ public final class AlertFinder {
     byte[] post = fed.post();
     index.collect(
         judged.termsOf(post), Records.latE7(post, 0), Records.lonE7(post, 0), walk, candidates);
-    if (!candidates.isEmpty()) {
-      walk.touched += AlertSearch.touch(candidates);
-      candidates.sort(AlertSearch.BY_POSITION);
-      current = fed;
-      next = 0;
-      judged.take(post);
-      if (fed.remove() != null) {
-        judgedBefore.take(fed.remove());
+    if (candidates.isEmpty()) {
+      return;
+    }
+    walk.touched += AlertSearch.touch(candidates);
+    judged.take(post);
+    JudgedPost previous = fed.remove() == null ? null : judgedBefore.take(fed.remove());
+    for (AlertSearch search : candidates) {
+      Alert.Reason reason = search.reasonFor(judged, previous);
+      if (reason != null && search.position < fed.position()) {
+        hits.add(new Hit(search.position, search, reason));
       }
     }
+    budget -= candidates.size();
+    candidates.clear();
+    hits.sort(Hit.IN_ORDER);
+    current = fed;
+    next = 0;
   }
 
-  private void judge(FedPost fed) {
+  private void write(FedPost fed) {
     long last = place.post() == fed.position() ? place.search() : 0;
-    for (; next < candidates.size() && hasRoom(); next++) {
-      AlertSearch search = candidates.get(next);
-      if (search.position > last && search.position < fed.position()) {
-        last = search.position;
-        budget--;
-        Alert.Reason reason = search.reasonFor(judged, fed.remove() == null ? null : judgedBefore);
-        if (reason != null) {
-          openEvent(fed);
-          search.addTo(frame, reason, judged);
-        }
+    for (; next < hits.size() && frame.bytes() < FRAME_BYTES; next++) {
+      Hit hit = hits.get(next);
+      if (hit.position > last) {
+        last = hit.position;
+        openEvent(fed);
+        hit.search.addTo(frame, hit.reason, judged);
       }
     }
-    if (next < candidates.size()) {
+    if (next < hits.size()) {
       place = new AlertPlace(fed.position(), last);
       return;
     }
     place = AlertPlace.after(fed.position());
     current = null;
-    candidates.clear();
+    hits.clear();
   }
 
   private void openEvent(FedPost fed) {

@@ -42,7 +42,7 @@ public final class OutputSample {
     double output = 0;
     boolean hasHit = false;
     for (int i = 0; i < rows.length; i++) {
-      if (SearchTree.has(search.box, rows[i], columns[i]) && judged(i).alerts(search)) {
+      if (Box.containsCell(search.box, rows[i], columns[i]) && judged(i).alerts(search)) {
         output += hasHit ? drawn.get(i).perSecond : 0;
         hasHit = true;
       }

@@ -193,7 +193,7 @@ final class SearchTree {
   }
 
   /** One test, which is nearly always false, so that the processor seldom guesses wrong. */
-  static boolean has(long box, int row, int column) {
+  private static boolean has(long box, int row, int column) {
     int above = Box.height(box) - ((row - Box.south(box)) & GRID_MASK);
     int beside = Box.width(box) - ((column - Box.west(box)) & GRID_MASK);
     return (above | beside) >= 0;

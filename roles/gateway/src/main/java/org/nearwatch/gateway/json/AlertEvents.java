@@ -1,5 +1,7 @@
 package org.nearwatch.gateway.json;
 
+import org.nearwatch.core.record.SubscriptionKey;
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
@@ -25,6 +27,9 @@ public final class AlertEvents {
 
   /** They have no id, so an EventSource keeps that of the last progress. */
   public void render(JsonOut out, List<AlertFrame.Event> events, Seal seal) {
+    List<SubscriptionKey> keys = new ArrayList<>();
+    events.forEach(event -> event.alerts().forEach(alert -> keys.add(alert.key())));
+    Seal.Ids ids = seal.idsOf(keys);
     scratch.clear();
     for (AlertFrame.Event event : events) {
       scratch.raw("event: alerts\ndata: {\"post\":{");
@@ -35,7 +40,7 @@ public final class AlertEvents {
       }
       String before = "},\"alerts\":[{\"id\":\"";
       for (Alert alert : event.alerts()) {
-        scratch.raw(before).raw(seal.idOf(alert.key())).raw(CAUSES[alert.reason().ordinal()]);
+        ids.writeNext(scratch.raw(before)).raw(CAUSES[alert.reason().ordinal()]);
         scratch.tenths(Sphere.meters(alert.rank()));
         if (alert.owner().length > 0) {
           scratch.raw(",\"owner\":\"").raw(alert.owner()).raw('"');
