@@ -125,7 +125,7 @@ public final class AlertIndex {
       for (int i = 0; i < terms.size(); i++) {
         SearchTree tree = byTerm.get(terms.getInt(i));
         if (tree != null) {
-          walk.begin(tree);
+          walk.push(tree);
         }
       }
       walk.collect(row, column, into);

@@ -12,10 +12,11 @@ import org.nearwatch.core.geo.Box;
  *
  * <p>A box goes down by its south-west corner for as long as it is smaller than the squares. So a
  * post looks into at most four squares of each size, and one wide search costs no more than itself.
+ * Mostly it is one, since a node has a box round all that have gone down into each quarter.
  */
 final class SearchTree {
   /** A node, the heads of its arrays, and a place in the map of terms. */
-  static final int BYTES = 32 + 2 * 16 + 24;
+  static final int BYTES = 40 + 2 * 16 + 24;
 
   /** A box and a reference, with the arrays' slack. */
   static final int ENTRY_BYTES = 20;
@@ -27,6 +28,7 @@ final class SearchTree {
   private static final int MOST_IN_LEAF = 96;
 
   private static final int BOXES_A_LINE = 8;
+  private static final long[] NO_BOUNDS = {};
 
   // By the searches' positions. One that has left keeps its entry for a while, with an empty box.
   private long[] boxes = new long[1];
@@ -35,6 +37,9 @@ final class SearchTree {
   private int gone;
 
   private @Nullable SearchTree @Nullable [] quarters;
+
+  /** For each quarter. It does not shrink until that is empty. */
+  private long[] bounds = NO_BOUNDS;
 
   boolean isEmpty() {
     return size == 0 && (quarters == null || Arrays.stream(quarters).allMatch(Objects::isNull));
@@ -50,6 +55,7 @@ final class SearchTree {
     if (quarters != null && quarter >= 0) {
       SearchTree child = Objects.requireNonNullElseGet(quarters[quarter], SearchTree::new);
       quarters[quarter] = child;
+      bounds[quarter] = Box.union(bounds[quarter], search.box);
       child.add(search, bits - 1);
       return;
     }
@@ -64,6 +70,7 @@ final class SearchTree {
       size = 0;
       resize(0);
       quarters = new SearchTree[4];
+      bounds = new long[] {Box.EMPTY, Box.EMPTY, Box.EMPTY, Box.EMPTY};
       Arrays.stream(all).forEach(each -> add(each, bits));
     }
   }
@@ -94,6 +101,7 @@ final class SearchTree {
     child.remove(search, bits - 1);
     if (child.isEmpty()) {
       quarters[quarter] = null;
+      bounds[quarter] = Box.EMPTY;
     }
   }
 
@@ -121,35 +129,25 @@ final class SearchTree {
    */
   static final class TreeWalk {
     private SearchTree[] nodes = new SearchTree[64];
-
-    /** The south-west corner of each node's square, with the row in the high half. */
-    private int[] corners = new int[nodes.length];
-
     private int count;
 
     /** It keeps the compiler from leaving out the touches. */
     long touched;
 
-    void begin(SearchTree root) {
-      push(root, 0);
-    }
-
-    private void push(SearchTree node, int corner) {
+    void push(SearchTree node) {
       if (count == nodes.length) {
         nodes = Arrays.copyOf(nodes, 2 * count);
-        corners = Arrays.copyOf(corners, 2 * count);
       }
-      nodes[count] = node;
-      corners[count++] = corner;
+      nodes[count++] = node;
     }
 
-    /** Adds those in the trees that were begun whose boxes have a cell. */
+    /** Adds those in the trees that were pushed whose boxes have a cell. */
     void collect(int row, int column, List<AlertSearch> into) {
-      for (int from = 0, to = count, bits = GRID_BITS; from < to; from = to, to = count, bits--) {
+      for (int from = 0, to = count; from < to; from = to, to = count) {
         touch(from, to);
         for (int i = from; i < to; i++) {
           nodes[i].scan(row, column, into);
-          pushQuarters(nodes[i].quarters, corners[i], bits, row, column);
+          pushQuarters(nodes[i], row, column);
         }
       }
       Arrays.fill(nodes, 0, count, null);
@@ -163,7 +161,7 @@ final class SearchTree {
       }
       for (int i = from; i < to; i++) {
         SearchTree node = nodes[i];
-        sum += node.quarters == null ? 0 : node.quarters.length;
+        sum += node.quarters == null ? 0 : node.quarters.length + node.bounds[0];
         for (int box = 0; box < Math.min(node.size, MOST_IN_LEAF); box += BOXES_A_LINE) {
           sum += node.boxes[box];
         }
@@ -171,14 +169,10 @@ final class SearchTree {
       touched += sum;
     }
 
-    private void pushQuarters(
-        @Nullable SearchTree @Nullable [] quarters, int corner, int bits, int row, int column) {
-      for (int quarter = 0; quarters != null && quarter < 4; quarter++) {
-        int south = (corner >>> GRID_BITS) + ((quarter >> 1) << (bits - 1));
-        int west = (corner & GRID_MASK) + ((quarter & 1) << (bits - 1));
-        SearchTree child = quarters[quarter];
-        if ((((row - south) | (column - west)) & GRID_MASK) >> bits == 0 && child != null) {
-          push(child, south << GRID_BITS | west);
+    private void pushQuarters(SearchTree node, int row, int column) {
+      for (int quarter = 0; node.quarters != null && quarter < 4; quarter++) {
+        if (has(node.bounds[quarter], row, column)) {
+          push(Objects.requireNonNull(node.quarters[quarter]));
         }
       }
     }
