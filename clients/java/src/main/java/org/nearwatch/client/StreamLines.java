@@ -1,9 +1,10 @@
 package org.nearwatch.client;
 
-import java.net.http.HttpResponse;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
@@ -13,18 +14,29 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** The lines of a streamed body, read with a time limit and a bounded lead. */
-final class StreamLines implements Flow.Subscriber<String>, AutoCloseable {
+/**
+ * The lines of a streamed body, read with a time limit and a bounded lead. The JDK's own splitter
+ * decodes a byte at a time, and hands over each line by itself.
+ */
+final class StreamLines implements Flow.Subscriber<List<ByteBuffer>>, AutoCloseable {
   /**
-   * Enough to keep the reader busy. Past it, a slow listener slows the sender and fills no heap.
+   * So many pieces keep the reader busy. Past it, a slow listener slows the sender and fills no
+   * heap.
    */
-  private static final int LEAD = 256;
+  private static final int LEAD = 8;
 
-  private final BlockingQueue<Optional<String>> lines = new LinkedBlockingQueue<>();
+  /** An empty one is the end. */
+  private final BlockingQueue<Optional<List<ByteBuffer>>> pieces = new LinkedBlockingQueue<>();
+
   private final CompletableFuture<Flow.Subscription> flow = new CompletableFuture<>();
   private final Runnable check;
+  private volatile boolean isWhole;
 
-  private volatile long heardNanos = System.nanoTime();
+  // What has been taken from the pieces, and not yet returned.
+  private byte[] bytes = new byte[1024];
+  private int from;
+  private int to;
+  private boolean hasEnded;
 
   private StreamLines(Runnable check) {
     this.check = check;
@@ -33,11 +45,7 @@ final class StreamLines implements Flow.Subscriber<String>, AutoCloseable {
   /** {@code check} is run while no bytes come, and throws to end the wait. */
   static StreamLines of(Flow.Publisher<List<ByteBuffer>> body, Runnable check) {
     StreamLines lines = new StreamLines(check);
-    body.subscribe(
-        lines
-        .new Bytes(
-            HttpResponse.BodySubscribers.fromLineSubscriber(
-                lines, self -> self, StandardCharsets.UTF_8, "\n")));
+    body.subscribe(lines);
     return lines;
   }
 
@@ -45,20 +53,51 @@ final class StreamLines implements Flow.Subscriber<String>, AutoCloseable {
    * The next line, or null at the end of the body. It may take as long as its bytes keep coming.
    */
   @Nullable String next(Duration silence) throws InterruptedException {
+    int length = lineLengthFrom(0);
+    while (from + length == to && !hasEnded) {
+      takePiece(silence);
+      length = lineLengthFrom(length);
+    }
+    if (from + length == to && (length == 0 || !isWhole)) {
+      return null;
+    }
+    String line = new String(bytes, from, length, UTF_8);
+    from = Math.min(from + length + 1, to);
+    return line;
+  }
+
+  private int lineLengthFrom(int known) {
+    int at = from + known;
+    while (at < to && bytes[at] != '\n') {
+      at++;
+    }
+    return at - from;
+  }
+
+  private void takePiece(Duration silence) throws InterruptedException {
     long askedNanos = System.nanoTime();
     long lookNanos = Math.min(silence.toNanos(), Lookout.QUIET_NANOS);
-    Optional<String> line;
-    while ((line = lines.poll(lookNanos, TimeUnit.NANOSECONDS)) == null) {
-      long now = System.nanoTime();
-      long quietNanos = Math.min(now - askedNanos, now - heardNanos);
-      if (quietNanos >= silence.toNanos()) {
+    Optional<List<ByteBuffer>> piece;
+    while ((piece = pieces.poll(lookNanos, TimeUnit.NANOSECONDS)) == null) {
+      if (System.nanoTime() - askedNanos >= silence.toNanos()) {
         throw new NearwatchException(0, "the stream was silent for " + silence.toSeconds() + " s");
-      } else if (quietNanos >= Lookout.QUIET_NANOS) {
-        check.run();
       }
+      check.run();
     }
     flow.thenAccept(subscription -> subscription.request(1));
-    return line.orElse(null);
+    hasEnded = piece.isEmpty();
+    piece.ifPresent(buffers -> buffers.forEach(this::append));
+  }
+
+  private void append(ByteBuffer buffer) {
+    int more = buffer.remaining();
+    if (to + more > bytes.length) {
+      bytes = Arrays.copyOfRange(bytes, from, from + 2 * (to - from + more));
+      to -= from;
+      from = 0;
+    }
+    buffer.get(bytes, to, more);
+    to += more;
   }
 
   @Override
@@ -68,52 +107,23 @@ final class StreamLines implements Flow.Subscriber<String>, AutoCloseable {
   }
 
   @Override
-  public void onNext(String line) {
-    lines.add(Optional.of(line));
+  public void onNext(List<ByteBuffer> piece) {
+    pieces.add(Optional.of(piece));
   }
 
   @Override
   public void onError(Throwable failure) {
-    onComplete();
+    pieces.add(Optional.empty());
   }
 
   @Override
   public void onComplete() {
-    lines.add(Optional.empty());
+    isWhole = true;
+    pieces.add(Optional.empty());
   }
 
   @Override
   public void close() {
     flow.thenAccept(Flow.Subscription::cancel);
-  }
-
-  /** Notes when bytes last came. */
-  private final class Bytes implements Flow.Subscriber<List<ByteBuffer>> {
-    private final Flow.Subscriber<List<ByteBuffer>> splitter;
-
-    Bytes(Flow.Subscriber<List<ByteBuffer>> splitter) {
-      this.splitter = splitter;
-    }
-
-    @Override
-    public void onSubscribe(Flow.Subscription subscription) {
-      splitter.onSubscribe(subscription);
-    }
-
-    @Override
-    public void onNext(List<ByteBuffer> bytes) {
-      heardNanos = System.nanoTime();
-      splitter.onNext(bytes);
-    }
-
-    @Override
-    public void onError(Throwable failure) {
-      splitter.onError(failure);
-    }
-
-    @Override
-    public void onComplete() {
-      splitter.onComplete();
-    }
   }
 }
