@@ -735,3 +735,4 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [expiring-searches](expiring-searches.md): The sweep ends a search; how streams learn why; a passed time that may be a retry.
 - [sleeping-subscriptions](sleeping-subscriptions.md): Unwatched results are not kept up; how copies agree on who is watched; newcomers.
 - [reading-sleepers](reading-sleepers.md): A matcher reads a sleeper from the store's past, and asks how far to wake one.
+- [alert-speed](alert-speed.md): What made alerts and forward faster, and what is left.

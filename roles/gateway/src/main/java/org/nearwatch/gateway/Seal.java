@@ -1,12 +1,12 @@
 package org.nearwatch.gateway;
 
-import org.nearwatch.gateway.json.JsonOut;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.Runs;
+import org.nearwatch.gateway.json.JsonOut;
 
 /**
  * Turns a subscription's key into its public id, and back. Safe on any thread.

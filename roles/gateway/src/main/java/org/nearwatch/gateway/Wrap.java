@@ -1,8 +1,8 @@
 package org.nearwatch.gateway;
 
-import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.Base64;
@@ -45,7 +45,11 @@ final class Wrap {
     var key = new SecretKeySpec(digest.digest(secret), "AES");
     ciphers =
         ThreadLocal.withInitial(
-            () -> new Ciphers(cipher(KEY_WRAP, Cipher.ENCRYPT_MODE, key), cipher(KEY_WRAP, Cipher.DECRYPT_MODE, key), cipher("AES/ECB/NoPadding", Cipher.ENCRYPT_MODE, key)));
+            () ->
+                new Ciphers(
+                    cipher(KEY_WRAP, Cipher.ENCRYPT_MODE, key),
+                    cipher(KEY_WRAP, Cipher.DECRYPT_MODE, key),
+                    cipher("AES/ECB/NoPadding", Cipher.ENCRYPT_MODE, key)));
   }
 
   String seal(WireWriter plain) {

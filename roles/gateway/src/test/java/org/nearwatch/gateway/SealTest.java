@@ -1,11 +1,10 @@
 package org.nearwatch.gateway;
 
-import org.nearwatch.gateway.json.JsonOut;
-import java.util.stream.Stream;
-import java.util.SplittableRandom;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.CharRange;
@@ -14,6 +13,7 @@ import net.jqwik.api.constraints.LongRange;
 import net.jqwik.api.constraints.StringLength;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.gateway.json.JsonOut;
 
 class SealTest {
   private static final Seal SEAL = new Seal(new byte[32]);
@@ -39,7 +39,11 @@ class SealTest {
           Stream.generate(
                   () ->
                       new SubscriptionKey(
-                          random.nextLong(1L << 53), random.nextInt(), random.nextInt(), random.nextInt(), random.nextInt(100)))
+                          random.nextLong(1L << 53),
+                          random.nextInt(),
+                          random.nextInt(),
+                          random.nextInt(),
+                          random.nextInt(100)))
               .limit(count)
               .toList();
       Seal.Ids ids = SEAL.idsOf(keys);

@@ -1,8 +1,8 @@
 package org.nearwatch.alerts.index;
 
-import java.util.Comparator;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +27,8 @@ public final class AlertFinder {
   private static final int FRAME_CANDIDATES = 50_000;
 
   private record Hit(long position, AlertSearch search, Alert.Reason reason) {
-    static final Comparator<Hit> IN_ORDER = (one, other) -> Long.compare(one.position, other.position);
+    static final Comparator<Hit> IN_ORDER =
+        (one, other) -> Long.compare(one.position, other.position);
   }
 
   private final AlertIndex index;

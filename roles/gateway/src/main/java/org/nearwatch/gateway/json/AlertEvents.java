@@ -1,15 +1,15 @@
 package org.nearwatch.gateway.json;
 
-import org.nearwatch.core.record.SubscriptionKey;
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import org.nearwatch.alerts.protocol.Alert;
 import org.nearwatch.alerts.protocol.AlertFrame;
 import org.nearwatch.core.geo.Sphere;
+import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.gateway.Seal;
 
 /** Renders alerts as server-sent events. Confined to one thread. */

@@ -1,0 +1,41 @@
+# Tuning alerts
+
+A profile of a whole cluster on four cores (500,000 searches, 4,000 puts and 78,000 alerts a second, 2.1 cores in all) had two
+large items that belong to alerts: finding them, with 0.29 cores, and rendering them, with 0.10. The rest was the cost of puts.
+
+These are from `bench alert-index`, one shard of the full workload, in the thread's own time. The machine had a load average of 50,
+and rounds differed by a fifth, so the second and third rows are hardly told apart by themselves. The profile's shares agree with them.
+
+| Change | Finding, µs a post | Rendering, ns an alert |
+|---|--:|--:|
+| Before | 20.6 to 22.9 | 1,260 to 1,400 |
+| Judge the candidates, and sort only those that match. Sorting fell from 10% to 3% | 15.4 to 21.7 | |
+| A box round each quarter's searches. Scanning fell from 24% to 16% | 17.1 to 17.5 | |
+| Seal a frame's ids side by side | | 480 to 750 |
+
+- **Ids.** A key wrap is 18 encryptions, each of which waits for the last, and was 70% of rendering. The JDK cannot wrap many at
+  once, so `Wrap.sealAll` takes RFC 3394's steps itself over the JDK's AES, and a test holds it to the JDK's own wrap. A cache of ids was
+  not tried: among 4 million searches, each alerts once in 8 s.
+- **What is left** of finding is spread out: a quarter is waiting for memory, and a quarter the exact tests.
+  One index for all of a node's shards would share the upper levels, but
+  a node mostly serves one shard.
+
+## `forward`
+
+"Five seconds for 100,000 events" was mostly the JVM: over half was the compiler, and each further event took 20 µs. These are
+processor seconds for a backlog of posts with 280 characters and one alert each, to a Node server on loopback, in two or three runs.
+
+| | 100,000 | 600,000 |
+|---|--:|--:|
+| Before | 5.9 to 6.3 | 15.3 to 16.1 |
+| Less inlining, as the nodes have | 5.0 to 5.1 | 13.7 |
+| The client splits lines itself, a piece at a time | 4.6 | 10.5 to 11.4 |
+| Not kept: a young generation of 96 MB, beside less inlining | 5.0 | 13.2 |
+| Not kept: the quick compiler alone | 5.5 to 6.0 | |
+
+So a further event now takes 13 µs, and a forwarder carries about 75,000 a second on a core.
+
+## A cluster in which nothing alerts
+
+It has no index, pass or sample, and the log keeps nothing more. No frame of alerts is among the busiest of a store node or a gateway in
+a profile of `market`. What remains is that the remove of a replaced post has its attributes, since a search may come at any moment.
