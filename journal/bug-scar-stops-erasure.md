@@ -54,6 +54,8 @@ A spare is kept while the holder has a doubt. Lost digests did not count at firs
 
 **A copy that cannot run.** The first version left the rewrite to a running copy. But one whose replay meets the bad table stops before it has heard of the scar, at every load. The mend now rewrites for such a copy (`soTheyAreIfThatKeepsTheCopyFromRunning`).
 
+**One block with both positions.** The rows ended in the block in which the table of positions began, so one bad block could leave a doc with no name. A test met that when the files' sizes changed. From level 3 the table begins a block.
+
 ### A lost expiry
 
 The first version never swept such a post, since a missing entry may also mean "never expires". The last line now has a bit for each doc in the table of expiries, and the table's last key. So the range is always finite, but for a segment from before level 3.

@@ -1,6 +1,8 @@
 package org.nearwatch.storage;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,7 +11,9 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.io.Address;
@@ -54,6 +58,7 @@ final class Asker {
   /** The holders of each. */
   private List<List<Line>> shards = List.of();
 
+  private int level;
   private Loop.@Nullable Timer review;
   private long numbers = StoreProtocol.GREETING + 1;
 
@@ -75,6 +80,7 @@ final class Asker {
     if (!plan.hasStore()) {
       return;
     }
+    level = plan.level();
     for (String name : List.copyOf(lines.keySet())) {
       Member member = plan.members().get(name);
       if (member == null || !member.node().address().equals(line(name).address)) {
@@ -101,8 +107,76 @@ final class Asker {
   }
 
   <T> void ask(int shard, long leastPosition, StoreQuery<T> query, StoreClient.Reply<T> reply) {
+    askUntil(loop.nowMillis() + patienceMillis, shard, leastPosition, query, reply);
+  }
+
+  <T> void askUntil(
+      long deadlineMillis,
+      int shard,
+      long leastPosition,
+      StoreQuery<T> query,
+      StoreClient.Reply<T> reply) {
     Objects.checkIndex(shard, shards());
     Ask<T> ask = new Ask<>(shard, leastPosition, query, reply);
+    ask.deadlineMillis = deadlineMillis;
+    start(ask);
+  }
+
+  /** Shards for one search. Several have a node that is to search them together, at once. */
+  static final class Team {
+    private final List<Integer> shards;
+    private final @Nullable Line line;
+
+    private Team(List<Integer> shards, @Nullable Line line) {
+      this.shards = shards;
+      this.line = line;
+    }
+
+    List<Integer> shards() {
+      return shards;
+    }
+  }
+
+  /** Divides all shards among few of the nodes that are well, the least busy first. */
+  List<Team> teams(boolean mayJoin) {
+    List<Team> teams = new ArrayList<>();
+    List<Integer> left = new ArrayList<>(IntStream.range(0, shards()).boxed().toList());
+    if (mayJoin && level >= StoreProtocol.JOINT_LEVEL) {
+      List<Line> all = new ArrayList<>(lines.values());
+      Collections.rotate(all, Math.floorMod(Terms.mix(numbers), all.size()));
+      all.sort(Comparator.comparingInt(line -> line.owed.size()));
+      for (Line line : all) {
+        List<Integer> own = left.stream().filter(line::isFitFor).toList();
+        if (own.size() > 1) {
+          teams.add(new Team(own, line));
+          left.removeAll(own);
+        }
+      }
+    }
+    left.forEach(shard -> teams.add(new Team(List.of(shard), null)));
+    return teams;
+  }
+
+  /**
+   * Asks a team that has just been made. If its node refuses, or falls silent, the reply hears
+   * nothing, and {@code split} is to ask each shard by itself until a deadline.
+   */
+  <T> void ask(
+      Team team,
+      long leastPosition,
+      StoreQuery<T> query,
+      StoreClient.Reply<T> reply,
+      LongConsumer split) {
+    Ask<T> ask = new Ask<>(team.shards.getFirst(), leastPosition, query, reply);
+    if (team.line != null) {
+      ask.joint = new Joint(team.shards.subList(1, team.shards.size()), team.line, split);
+    }
+    start(ask);
+  }
+
+  private record Joint(List<Integer> further, Line line, LongConsumer split) {}
+
+  private void start(Ask<?> ask) {
     asks.put(ask.number, ask);
     ask.advance();
     if (review == null) {
@@ -140,6 +214,7 @@ final class Asker {
     final long leastPosition;
     final StoreQuery<T> query;
     final StoreClient.Reply<T> reply;
+    @Nullable Joint joint;
     boolean wasSent;
     long silenceMillis = SILENCE_MILLIS;
 
@@ -152,6 +227,10 @@ final class Asker {
 
     /** Asks one more copy, unless a node that is still heard from has yet to answer. */
     void advance() {
+      if (joint != null) {
+        advance(joint);
+        return;
+      }
       List<Line> holders = shards.get(shard);
       Line best = null;
       for (int i = 0; i < holders.size(); i++) {
@@ -168,6 +247,21 @@ final class Asker {
       }
       if (best != null) {
         best.send(this);
+      }
+    }
+
+    private void advance(Joint together) {
+      Line line = together.line();
+      if (!wasSent && line.hasRoomFor(query)) {
+        line.send(this);
+      } else if (!line.owed.containsKey(number) || line.isSilentFor(silenceMillis)) {
+        // The caller may be going through the asks.
+        loop.execute(
+            () -> {
+              if (asks.remove(number) != null) {
+                together.split().accept(deadlineMillis);
+              }
+            });
       }
     }
 
@@ -260,6 +354,10 @@ final class Asker {
           : !isPassedOver;
     }
 
+    boolean isFitFor(int shard) {
+      return link.isWritable() && shards.get(shard).contains(this) && !isPassedOver(shard);
+    }
+
     private boolean isPassedOver(int shard) {
       return isSilent()
           || loop.nowMillis() < passedOverUntilMillis.getOrDefault(shard, Long.MIN_VALUE);
@@ -290,6 +388,10 @@ final class Asker {
       WireWriter content = ask.query.toAsk();
       WireWriter message = new WireWriter(content.size() + 32);
       message.varint(ask.number).varint(ask.shard).varint(ask.leastPosition);
+      if (ask.joint != null) {
+        message.u8(StoreProtocol.Call.JOINT.ordinal());
+        message.list(ask.joint.further(), (shard, _) -> message.varint(shard));
+      }
       link.send(message.raw(content.array(), 0, content.size()));
     }
 
@@ -312,7 +414,8 @@ final class Asker {
       } else if (ask != null && word == Word.ANSWER) {
         ask.take(in);
       } else if (ask != null) {
-        passedOverUntilMillis.put(ask.shard, loop.nowMillis() + PASS_OVER_MILLIS);
+        int unfit = in.hasMore() ? in.varint() : ask.shard;
+        passedOverUntilMillis.put(unfit, loop.nowMillis() + PASS_OVER_MILLIS);
         ask.refusedBy.add(this);
         ask.advance();
       }

@@ -9,7 +9,7 @@ import org.nearwatch.core.wire.WireWriter;
 /**
  * The answer to a {@link PastQuestion}, of one shard or of several. Its lists are in no order.
  *
- * @param live the nearest of each shard as of the question's position
+ * @param live the nearest of each ask as of the question's position
  * @param removed the matches that left within its span, at least those nearer than the last live
  */
 public record PastAnswer(List<StoredMatch> live, List<Removed> removed, Memory memory) {
@@ -22,7 +22,7 @@ public record PastAnswer(List<StoredMatch> live, List<Removed> removed, Memory m
     WHOLE
   }
 
-  /** Of one shard, for one question. */
+  /** For each shard, and one question. */
   public static final int MOST_REMOVED = 128;
 
   static final PastAnswer EMPTY = new PastAnswer(List.of(), List.of(), Memory.WHOLE);
@@ -38,12 +38,12 @@ public record PastAnswer(List<StoredMatch> live, List<Removed> removed, Memory m
         Collections.min(List.of(memory, other.memory)));
   }
 
-  public void write(WireWriter out) {
-    out.list(live, StoredMatch::write)
+  public void write(int askedShard, WireWriter out) {
+    out.list(live, (each, _) -> each.write(askedShard, out))
         .list(
             removed,
             (each, _) -> {
-              each.match.write(out);
+              each.match.write(askedShard, out);
               out.varint(each.at);
             })
         .u8(memory.ordinal());

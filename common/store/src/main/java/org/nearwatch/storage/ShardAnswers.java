@@ -12,7 +12,8 @@ import java.util.Optional;
 final class ShardAnswers {
   private final Question question;
   private List<StoredMatch> nearest = List.of();
-  private int share;
+  private final int shards;
+  private boolean asksInFull;
   private boolean isPassedOver;
 
   /** The last match of each shard that gave all that it was asked for. */
@@ -20,20 +21,28 @@ final class ShardAnswers {
 
   ShardAnswers(Question question, int shards) {
     this.question = question;
+    this.shards = shards;
+  }
+
+  /** What to ask of so many shards together. */
+  Question forShards(int asked) {
     // Too few for about one question in 20.
-    double mean = (double) question.count() / shards;
-    share = Math.min(question.count(), (int) (mean + 2.2 * Math.sqrt(mean) + 1.6));
+    double mean = (double) question.count() * asked / shards;
+    int share = Math.min(question.count(), (int) (mean + 2.2 * Math.sqrt(mean) + 1.6));
+    return asksInFull
+        ? question
+        : new Question(
+            question.subscribe(),
+            question.after(),
+            question.reach(),
+            share,
+            question.withAttributes());
   }
 
-  Question forEachShard() {
-    return new Question(
-        question.subscribe(), question.after(), question.reach(), share, question.withAttributes());
-  }
-
-  void add(Optional<List<StoredMatch>> answer) {
+  void add(Question asked, Optional<List<StoredMatch>> answer) {
     isPassedOver |= answer.isEmpty();
     List<StoredMatch> matches = answer.orElse(List.of());
-    if (matches.size() == share) {
+    if (matches.size() == asked.count()) {
       cuts.add(matches.getLast());
     }
     int count = Math.min(question.count(), nearest.size() + matches.size());
@@ -56,7 +65,7 @@ final class ShardAnswers {
   }
 
   void askInFull() {
-    share = question.count();
+    asksInFull = true;
     nearest = List.of();
     cuts.clear();
   }

@@ -128,17 +128,17 @@ public final class StoreClient {
         new ArrayList<>(Collections.nCopies(questions.size(), Optional.of(PastAnswer.EMPTY)));
     long least = questions.stream().mapToLong(PastQuestion::to).max().orElse(0);
     Parts<List<Optional<PastAnswer>>> parts = new Parts<>(() -> all, least, reply);
-    for (int shard = 0; shard < asker.shards(); shard++) {
-      parts.ask(
-          shard,
-          new PastQuery(shard, questions, pace),
-          answers -> {
-            for (int i = 0; i < all.size(); i++) {
-              Optional<PastAnswer> part = answers.get(i);
-              all.set(i, all.get(i).flatMap(others -> part.map(others::and)));
-            }
-          });
-    }
+    parts.search(
+        pace,
+        shards ->
+            new Share<>(
+                new PastQuery(shards.getFirst(), questions, pace),
+                answers -> {
+                  for (int i = 0; i < all.size(); i++) {
+                    Optional<PastAnswer> part = answers.get(i);
+                    all.set(i, all.get(i).flatMap(others -> part.map(others::and)));
+                  }
+                }));
   }
 
   private <T> void search(
@@ -177,22 +177,26 @@ public final class StoreClient {
   }
 
   private void gather(List<ShardAnswers> all, Pace pace, Parts<?> parts) {
-    boolean atAnyCost = pace == Pace.AT_ANY_COST;
     for (int from = 0; from < all.size(); from += StoreProtocol.MAX_ITEMS) {
       List<ShardAnswers> some =
           all.subList(from, Math.min(all.size(), from + StoreProtocol.MAX_ITEMS));
-      WireWriter ask = new WireWriter().u8(Call.NEAREST.ordinal());
-      ask.list(some.stream().map(ShardAnswers::forEachShard).toList(), Question::write)
-          .u8(pace.ordinal());
-      for (int shard = 0; shard < asker.shards(); shard++) {
-        int asked = shard;
-        parts.ask(
-            shard,
-            ask,
-            in -> some.stream().map(_ -> readMatches(asked, atAnyCost, in)).toList(),
-            found -> IntStream.range(0, some.size()).forEach(i -> some.get(i).add(found.get(i))));
-      }
+      parts.search(pace, shards -> share(some, pace, shards));
     }
+  }
+
+  private static Share<List<Optional<List<StoredMatch>>>> share(
+      List<ShardAnswers> some, Pace pace, List<Integer> shards) {
+    List<Question> asked = some.stream().map(each -> each.forShards(shards.size())).toList();
+    WireWriter ask = new WireWriter().u8(Call.NEAREST.ordinal());
+    ask.list(asked, Question::write).u8(pace.ordinal());
+    boolean atAnyCost = pace == Pace.AT_ANY_COST;
+    return new Share<>(
+        new StoreQuery.Plain<>(
+            ask,
+            in -> some.stream().map(_ -> readMatches(shards.getFirst(), atAnyCost, in)).toList()),
+        found ->
+            IntStream.range(0, some.size())
+                .forEach(i -> some.get(i).add(asked.get(i), found.get(i))));
   }
 
   private static Optional<List<StoredMatch>> readMatches(
@@ -300,6 +304,9 @@ public final class StoreClient {
     asker.close();
   }
 
+  /** What some shards are asked for a call, and what takes their answer. */
+  private record Share<P>(StoreQuery<P> query, Consumer<P> take) {}
+
   /** The asks that make up one call, and fill in its answer. */
   private final class Parts<T> {
     private final Supplier<T> answer;
@@ -324,29 +331,52 @@ public final class StoreClient {
 
     <P> void ask(int shard, StoreQuery<P> query, Consumer<P> take) {
       open++;
-      asker.ask(
-          shard,
-          leastPosition,
-          query,
-          new Reply<P>() {
-            @Override
-            public void onAnswer(P part, long at) {
+      asker.ask(shard, leastPosition, query, part(take));
+    }
+
+    /** Asks all shards, and those that one node has together. */
+    <P> void search(Pace pace, Function<List<Integer>, Share<P>> shareOf) {
+      for (Asker.Team team : asker.teams(/* mayJoin= */ pace != Pace.AT_ANY_COST)) {
+        Share<P> share = shareOf.apply(team.shards());
+        open++;
+        asker.ask(
+            team,
+            leastPosition,
+            share.query(),
+            part(share.take()),
+            deadlineMillis -> {
+              for (int shard : failed ? List.<Integer>of() : team.shards()) {
+                Share<P> own = shareOf.apply(List.of(shard));
+                open++;
+                asker.askUntil(deadlineMillis, shard, leastPosition, own.query(), part(own.take()));
+              }
               if (!failed) {
-                latest = Math.max(latest, at);
-                take.accept(part);
-                position = Math.min(position, at);
                 endPart();
               }
-            }
+            });
+      }
+    }
 
-            @Override
-            public void onUnavailable(int silent) {
-              if (!failed) {
-                failed = true;
-                reply.onUnavailable(silent);
-              }
-            }
-          });
+    private <P> Reply<P> part(Consumer<P> take) {
+      return new Reply<>() {
+        @Override
+        public void onAnswer(P part, long at) {
+          if (!failed) {
+            latest = Math.max(latest, at);
+            take.accept(part);
+            position = Math.min(position, at);
+            endPart();
+          }
+        }
+
+        @Override
+        public void onUnavailable(int silent) {
+          if (!failed) {
+            failed = true;
+            reply.onUnavailable(silent);
+          }
+        }
+      };
     }
 
     private void endPart() {

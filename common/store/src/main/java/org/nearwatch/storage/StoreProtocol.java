@@ -19,12 +19,14 @@ public final class StoreProtocol {
   /** The most questions or positions in one ask. The longest records must fit in a message. */
   public static final int MAX_ITEMS = 32;
 
+  public static final int JOINT_LEVEL = 3;
+
   /** The number that no ask has. */
   public static final long GREETING = 0;
 
   /** What a node says of an ask. */
   public enum Word {
-    /** No copy here is live, or at that position just now. */
+    /** No copy here is live, or at that position just now. For a joint ask, its shard follows. */
     REFUSAL,
     /** The position at which it was true follows, and its content. */
     ANSWER,
@@ -73,7 +75,12 @@ public final class StoreProtocol {
     /**
      * Since format level 2: a time of day; the latest, up to that, by which no live post expires.
      */
-    SWEPT
+    SWEPT,
+    /**
+     * Since {@link #JOINT_LEVEL}: a list of further shards, and then a {@link #NEAREST} or a {@link
+     * #PAST} that is not at any cost. Its answer is for all of them, at their least position.
+     */
+    JOINT
   }
 
   static WireWriter askForNothing() {

@@ -33,6 +33,8 @@ public record StoredMatch(
   /** Only a reworded post has it, so no format level without those does. */
   private static final int HAS_SINCE = 2;
 
+  private static final int HAS_SHARD = 4;
+
   public StoredMatch(double rank, long position, int latE7, int lonE7, int shard) {
     this(rank, position, position, latE7, lonE7, shard, null);
   }
@@ -68,12 +70,19 @@ public record StoredMatch(
         attributes.capacity());
   }
 
-  public void write(WireWriter out) {
+  /** For an ask that names this shard first. */
+  public void write(int askedShard, WireWriter out) {
     out.f64(rank)
         .varint(position)
         .i32(latE7)
         .i32(lonE7)
-        .u8((attributes == null ? 0 : HAS_ATTRIBUTES) | (since == position ? 0 : HAS_SINCE));
+        .u8(
+            (attributes == null ? 0 : HAS_ATTRIBUTES)
+                | (since == position ? 0 : HAS_SINCE)
+                | (shard == askedShard ? 0 : HAS_SHARD));
+    if (shard != askedShard) {
+      out.varint(shard);
+    }
     if (since != position) {
       out.varint(since);
     }
@@ -82,12 +91,13 @@ public record StoredMatch(
     }
   }
 
-  static StoredMatch read(int shard, WireReader in) {
+  static StoredMatch read(int askedShard, WireReader in) {
     double rank = in.f64();
     long position = in.varlong();
     int latE7 = in.i32();
     int lonE7 = in.i32();
     int flags = in.u8();
+    int shard = (flags & HAS_SHARD) == 0 ? askedShard : in.varint();
     long since = (flags & HAS_SINCE) == 0 ? position : in.varlong();
     ByteBuffer attributes = (flags & HAS_ATTRIBUTES) == 0 ? null : ByteBuffer.wrap(in.bytes());
     return new StoredMatch(rank, position, since, latE7, lonE7, shard, attributes);

@@ -17,7 +17,7 @@ import org.nearwatch.store.index.View;
 
 /** The questions of one ask, which are answered off the loop, a turn at a time. */
 final class Questions {
-  /** One or two milliseconds. A question that needs more than one such step is costly. */
+  /** One or two milliseconds. A question that needs more than one for each shard is costly. */
   private static final long STEP_EFFORT = 1 << 20;
 
   /**
@@ -27,13 +27,17 @@ final class Questions {
   private static final int POSTS_A_STEP = 32;
 
   final Pace pace;
-  final UnsweptMatches unswept = new UnsweptMatches();
+
+  /** The first is the one that the ask names. */
+  private final List<Integer> shards;
+
+  private final List<UnsweptMatches> unswept;
 
   private final boolean areOfThePast;
 
   private final ArrayDeque<Function<View, Inquiry>> left = new ArrayDeque<>();
   private final WireWriter answers = new WireWriter();
-  private @Nullable Contents searched;
+  private List<Contents> searched = List.of();
   private @Nullable Inquiry inquiry;
   private int answered;
   private long beganAt = Long.MAX_VALUE;
@@ -41,19 +45,21 @@ final class Questions {
   /** The one field that the loop reads during a turn. */
   private volatile boolean hasMoved;
 
-  private Questions(Pace pace, boolean areOfThePast) {
+  private Questions(List<Integer> shards, Pace pace, boolean areOfThePast) {
+    this.shards = shards;
+    unswept = shards.stream().map(_ -> new UnsweptMatches()).toList();
     this.pace = pace;
     this.areOfThePast = areOfThePast;
   }
 
-  static Questions ofThePresent(List<Question> asked, Pace pace) {
-    Questions questions = new Questions(pace, /* areOfThePast= */ false);
+  static Questions ofThePresent(List<Integer> shards, List<Question> asked, Pace pace) {
+    Questions questions = new Questions(shards, pace, /* areOfThePast= */ false);
     asked.forEach(each -> questions.left.add(view -> new Inquiry(each, view)));
     return questions;
   }
 
-  static Questions ofThePast(List<PastQuestion> asked, Pace pace) {
-    Questions questions = new Questions(pace, /* areOfThePast= */ true);
+  static Questions ofThePast(List<Integer> shards, List<PastQuestion> asked, Pace pace) {
+    Questions questions = new Questions(shards, pace, /* areOfThePast= */ true);
     asked.forEach(each -> questions.left.add(view -> new Inquiry(each, view)));
     return questions;
   }
@@ -68,15 +74,15 @@ final class Questions {
   }
 
   /** On the loop: what the next turn will search, which is to be closed after it. */
-  View view(Contents contents, long position) {
+  View view(List<Contents> contents, long position) {
     beganAt = Math.min(beganAt, position);
-    inquiry = searches(contents) ? inquiry : null;
+    inquiry = contents.equals(searched) ? inquiry : null;
     searched = contents;
-    return contents.view();
+    return new View(contents.stream().map(Contents::view).toList());
   }
 
   boolean searches(Contents contents) {
-    return contents.equals(searched);
+    return searched.contains(contents);
   }
 
   /** On any thread: a step for each question, up to one that needs more and may have it. */
@@ -84,7 +90,8 @@ final class Questions {
     while (!left.isEmpty()) {
       inquiry = inquiry == null ? left.getFirst().apply(view) : inquiry;
       boolean done = false;
-      for (int posts = 0; !done && posts < inquiry.count(); posts += POSTS_A_STEP) {
+      int steps = shards.size() + (inquiry.count() - 1) / POSTS_A_STEP;
+      for (int step = 0; !done && step < steps; step++) {
         done = inquiry.advance(view, STEP_EFFORT);
         hasMoved = true;
       }
@@ -94,11 +101,11 @@ final class Questions {
       List<StoredMatch> matches = done ? inquiry.matches() : List.of();
       answers.bool(done);
       if (!areOfThePast) {
-        answers.list(matches, StoredMatch::write);
+        answers.list(matches, (each, _) -> each.write(shards.getFirst(), answers));
       } else if (done) {
-        inquiry.past().write(answers);
+        inquiry.past().write(shards.getFirst(), answers);
       }
-      matches.forEach(unswept::add);
+      matches.forEach(match -> unsweptOf(match.shard()).add(match));
       left.removeFirst();
       answered++;
       inquiry = null;
@@ -115,15 +122,24 @@ final class Questions {
   }
 
   /** On the loop: looks for posts that should have left. A past that has one is not told. */
-  void review(Contents contents, long overdueMillis) throws IOException {
+  void review(int shard, Contents contents, long overdueMillis) throws IOException {
     if (!areOfThePast) {
-      unswept.review(contents, overdueMillis);
-    } else if (unswept.hadAnyExpired(contents, overdueMillis)) {
+      unsweptOf(shard).review(contents, overdueMillis);
+    } else if (unsweptOf(shard).hadAnyExpired(contents, overdueMillis)) {
       answers.clear();
       for (int i = 0; i < answered; i++) {
-        PastAnswer.FORGOTTEN.write(answers.bool(true));
+        PastAnswer.FORGOTTEN.write(shard, answers.bool(true));
       }
     }
+  }
+
+  private UnsweptMatches unsweptOf(int shard) {
+    return unswept.get(shards.indexOf(shard));
+  }
+
+  /** As of the last reviews. */
+  boolean awaitSweep() {
+    return unswept.stream().anyMatch(UnsweptMatches::areAny);
   }
 
   void write(WireWriter out) {

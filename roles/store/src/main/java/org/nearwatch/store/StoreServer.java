@@ -7,8 +7,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -77,8 +79,14 @@ final class StoreServer implements LinkHandler {
   /** An answer that takes the loop some milliseconds. */
   private record Page(Answer answer) implements Task {}
 
+  /** Only a search may have more than one shard. */
   private record Ask(
-      Link link, long number, int shard, long leastPosition, Task task, long cameAtMillis) {
+      Link link,
+      long number,
+      List<Integer> shards,
+      long leastPosition,
+      Task task,
+      long cameAtMillis) {
     /**
      * The longest answer that may be sent just now. A backlog of fills can keep a link full, and
      * must not shut out the searches and bodies that readers wait for. Askers bound their calls.
@@ -129,7 +137,20 @@ final class StoreServer implements LinkHandler {
     if (number == StoreProtocol.GREETING) {
       askersRuns.put(link, Runs.read(in));
     } else {
-      serve(new Ask(link, number, in.varint(), in.varlong(), readCall(in), loop.nowMillis()));
+      List<Integer> shards = new ArrayList<>(List.of(in.varint()));
+      long leastPosition = in.varlong();
+      Call call = in.oneOf(Call.values());
+      if (call == Call.JOINT) {
+        shards.addAll(in.list(WireReader::varint));
+        call = in.oneOf(Call.values());
+        if ((call != Call.NEAREST && call != Call.PAST)
+            || Set.copyOf(shards).size() < shards.size()) {
+          throw new MalformedException("shards " + shards + " cannot be asked for " + call);
+        }
+      }
+      serve(
+          new Ask(
+              link, number, shards, leastPosition, readCall(call, shards, in), loop.nowMillis()));
     }
   }
 
@@ -155,47 +176,70 @@ final class StoreServer implements LinkHandler {
   }
 
   private void answerOnceSwept(Ask ask, Questions questions) {
-    ShardCopy copy = copyFor(ask);
-    if (copy == null
-        || !copy.has(questions::searches)
-        || !copy.read(contents -> questions.review(contents, overdueMillis.getAsLong()))) {
-      refuse(ask);
-
-    } else if (questions.unswept.areAny()) {
+    long overdue = overdueMillis.getAsLong();
+    if (refusesUnless(
+        ask,
+        copy ->
+            copy.has(questions::searches)
+                && copy.read(contents -> questions.review(copy.shard, contents, overdue)))) {
+      return;
+    }
+    if (questions.awaitSweep()) {
       awaitingSweep.put(ask, questions);
       ask.link().send(Word.WORKING.on(ask.number()));
     } else {
-      answer(ask, copy, questions.beganAt(), (_, out) -> questions.write(out));
+      answer(ask, questions.beganAt(), (_, out) -> questions.write(out));
     }
   }
 
-  /** The copy that may answer, if there is one and the asker can be told. */
-  private @Nullable ShardCopy copyFor(Ask ask) {
-    ShardCopy copy = copies.get(ask.shard());
+  /** Refuses unless the asker can be told, and each shard has a live copy that passes a test. */
+  private boolean refusesUnless(Ask ask, Predicate<ShardCopy> test) {
     Runs runs = askersRuns.getOrDefault(ask.link(), Runs.NONE);
-    return copy != null && copy.isLive() && !copy.hasMissedOneOf(runs) && ask.room() > 0
-        ? copy
-        : null;
+    for (int shard : ask.shards()) {
+      ShardCopy copy = copies.get(shard);
+      if (copy == null
+          || !copy.isLive()
+          || copy.hasMissedOneOf(runs)
+          || ask.room() == 0
+          || !test.test(copy)) {
+        refuse(ask, shard);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private ShardCopy copy(int shard) {
+    return Objects.requireNonNull(copies.get(shard));
+  }
+
+  /** The least of its copies', which are live. */
+  private long position(Ask ask) {
+    long least = Long.MAX_VALUE;
+    for (int shard : ask.shards()) {
+      least = Math.min(least, copy(shard).position());
+    }
+    return least;
   }
 
   private void serve(Ask ask) {
-    ShardCopy copy = copyFor(ask);
-    if (copy == null) {
-      refuse(ask);
-    } else if (copy.position() >= ask.leastPosition()) {
-      switch (ask.task()) {
-        case Answer answer -> answer(ask, copy, copy.position(), answer);
-        case Bodies bodies ->
-            answer(ask, copy, copy.position(), (from, out) -> bodies.write(from, ask.room(), out));
-        case Nearest(Questions questions) ->
-            (questions.pace == Pace.AT_ANY_COST ? lengthy : brief).add(ask);
-        case Page _ -> pages.add(ask);
-      }
-    } else if (loop.nowMillis() < ask.cameAtMillis() + WAIT_MILLIS
-        && waiting.size() < MOST_WAITING) {
+    boolean mayWait =
+        loop.nowMillis() < ask.cameAtMillis() + WAIT_MILLIS && waiting.size() < MOST_WAITING;
+    if (refusesUnless(ask, copy -> mayWait || copy.position() >= ask.leastPosition())) {
+      return;
+    }
+    long position = position(ask);
+    if (position < ask.leastPosition()) {
       waiting.add(ask);
-    } else {
-      refuse(ask);
+      return;
+    }
+    switch (ask.task()) {
+      case Answer answer -> answer(ask, position, answer);
+      case Bodies bodies ->
+          answer(ask, position, (from, out) -> bodies.write(from, ask.room(), out));
+      case Nearest(Questions questions) ->
+          (questions.pace == Pace.AT_ANY_COST ? lengthy : brief).add(ask);
+      case Page _ -> pages.add(ask);
     }
   }
 
@@ -258,11 +302,10 @@ final class StoreServer implements LinkHandler {
     private void advance() {
       while (!queued.isEmpty() && running.size() < widthFor(queued.element())) {
         Ask ask = queued.remove().ask();
-        ShardCopy copy = copyFor(ask);
-        if (copy == null
-            || copy.position() < ask.leastPosition()
-            || !copy.read(contents -> beginTurn(ask, copy, contents))) {
-          refuse(ask);
+        List<Contents> contents = new ArrayList<>();
+        if (!refusesUnless(
+            ask, copy -> copy.position() >= ask.leastPosition() && copy.read(contents::add))) {
+          beginTurn(ask, contents);
         }
       }
     }
@@ -272,12 +315,12 @@ final class StoreServer implements LinkHandler {
       return turn.mayWait() ? Math.ceilDiv(width, 2) : width;
     }
 
-    private void beginTurn(Ask ask, ShardCopy copy, Contents contents) {
+    private void beginTurn(Ask ask, List<Contents> contents) {
       running.put(ask, loop.nowMillis() + turnMillis);
       if (ask.task() instanceof Nearest(Questions questions)) {
-        search(ask, questions, questions.view(contents, copy.position()));
+        search(ask, questions, questions.view(contents, position(ask)));
       } else if (ask.task() instanceof Page(Answer page)) {
-        answer(ask, copy, copy.position(), page);
+        answer(ask, position(ask), page);
         loop.schedule(0, () -> endTurn(ask));
       }
     }
@@ -294,16 +337,15 @@ final class StoreServer implements LinkHandler {
 
     private void onSearched(Ask ask, Questions questions, View view, @Nullable IOException damage) {
       view.close();
-      ShardCopy copy = copyFor(ask);
-      if (copy == null || !copy.has(questions::searches)) {
-        refuse(ask);
-      } else if (damage != null) {
-        copy.onDamage(damage);
-        refuse(ask);
-      } else if (questions.areAnswered()) {
-        answerOnceSwept(ask, questions);
-      } else {
-        enqueue(ask);
+      if (!refusesUnless(ask, copy -> copy.has(questions::searches))) {
+        if (damage != null) {
+          copy(view.shardOf(damage)).onDamage(damage);
+          refuse(ask, view.shardOf(damage));
+        } else if (questions.areAnswered()) {
+          answerOnceSwept(ask, questions);
+        } else {
+          enqueue(ask);
+        }
       }
       endTurn(ask);
     }
@@ -314,7 +356,8 @@ final class StoreServer implements LinkHandler {
     }
   }
 
-  private void answer(Ask ask, ShardCopy copy, long position, Answer answer) {
+  private void answer(Ask ask, long position, Answer answer) {
+    ShardCopy copy = copy(ask.shards().getFirst());
     WireWriter out = Word.ANSWER.on(ask.number()).varint(position);
     if (copy.read(contents -> answer.write(contents, out)) && out.size() <= ask.room()) {
       answered++;
@@ -325,15 +368,21 @@ final class StoreServer implements LinkHandler {
   }
 
   private void refuse(Ask ask) {
-    refused++;
-    ask.link().send(Word.REFUSAL.on(ask.number()));
+    refuse(ask, ask.shards().getFirst());
   }
 
-  private static Task readCall(WireReader in) {
-    return switch (in.oneOf(Call.values())) {
+  private void refuse(Ask ask, int shard) {
+    refused++;
+    WireWriter refusal = Word.REFUSAL.on(ask.number());
+    ask.link().send(ask.shards().size() > 1 ? refusal.varint(shard) : refusal);
+  }
+
+  private static Task readCall(Call call, List<Integer> shards, WireReader in) {
+    return switch (call) {
+      case JOINT -> throw new MalformedException("a joint ask has no call");
       case LOOK_UP -> lookUp(Lookup.read(in));
-      case NEAREST -> nearest(in.list(Question::read), in.oneOf(Pace.values()));
-      case PAST -> past(in.list(PastQuestion::read), in.oneOf(Pace.values()));
+      case NEAREST -> nearest(shards, in.list(Question::read), in.oneOf(Pace.values()));
+      case PAST -> past(shards, in.list(PastQuestion::read), in.oneOf(Pace.values()));
       case BODIES -> allBodies(in.longs());
       case SOME_BODIES -> someBodies(BodyOrder.read(in));
       case SWEPT -> swept(in.i64());
@@ -353,14 +402,14 @@ final class StoreServer implements LinkHandler {
     return (contents, out) -> out.i64(contents.sweptThrough(wallMillis));
   }
 
-  private static Task nearest(List<Question> questions, Pace pace) {
+  private static Task nearest(List<Integer> shards, List<Question> questions, Pace pace) {
     requireFew(questions.size());
-    return new Nearest(Questions.ofThePresent(questions, pace));
+    return new Nearest(Questions.ofThePresent(shards, questions, pace));
   }
 
-  private static Task past(List<PastQuestion> questions, Pace pace) {
+  private static Task past(List<Integer> shards, List<PastQuestion> questions, Pace pace) {
     requireFew(questions.size());
-    return new Nearest(Questions.ofThePast(questions, pace));
+    return new Nearest(Questions.ofThePast(shards, questions, pace));
   }
 
   private static Task pins(Extent extent, Pins.Cursor after) {

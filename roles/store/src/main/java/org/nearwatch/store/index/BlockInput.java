@@ -127,7 +127,11 @@ final class BlockInput {
   }
 
   byte[] readBytes(int length) throws IOException {
-    byte[] bytes = new byte[length];
+    return read(new byte[length], length);
+  }
+
+  /** Fills the start of an array, and gives that. */
+  byte[] read(byte[] bytes, int length) throws IOException {
     for (int done = 0; done < length; ) {
       int offset = load(length - done);
       int part = Math.min(length - done, SegmentFile.BLOCK_BYTES - offset);

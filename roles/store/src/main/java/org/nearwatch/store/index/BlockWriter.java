@@ -36,10 +36,16 @@ final class BlockWriter {
     return content;
   }
 
-  /** Fills this block with zeros, and adds one that does not match its checksum. */
-  void addBadBlock() throws IOException {
-    int zeros = Math.floorMod(-length(), SegmentFile.BLOCK_BYTES) + SegmentFile.BLOCK_BYTES;
+  /** Fills this block with zeros. */
+  void endBlock() throws IOException {
+    int zeros = Math.floorMod(-length(), SegmentFile.BLOCK_BYTES);
     next().raw(new byte[zeros], 0, zeros);
+  }
+
+  /** The same, and adds one that does not match its checksum. */
+  void addBadBlock() throws IOException {
+    endBlock();
+    next().raw(new byte[SegmentFile.BLOCK_BYTES], 0, SegmentFile.BLOCK_BYTES);
     spoilt.set(Math.toIntExact(length() >> SegmentFile.BLOCK_BITS) - 1);
   }
 

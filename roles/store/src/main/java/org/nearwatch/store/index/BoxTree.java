@@ -1,6 +1,7 @@
 package org.nearwatch.store.index;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.WireReader;
@@ -63,6 +64,13 @@ final class BoxTree {
       widen(leafOf(doc), axis, other.edge(leaf, 2 * axis), other.edge(leaf, 2 * axis + 1));
     }
     noteLatest(leafOf(doc), position);
+  }
+
+  /** A node's box, as one of {@link Spots}. */
+  int[] spots(int node) {
+    int[] box = new int[Spots.EDGES];
+    Arrays.setAll(box, edge -> Spots.of(edge(node, edge)));
+    return box;
   }
 
   private void widen(int node, int axis, float least, float greatest) {

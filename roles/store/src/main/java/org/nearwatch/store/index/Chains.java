@@ -42,6 +42,18 @@ final class Chains {
     int next() {
       return cells[at++];
     }
+
+    /** Passes over docs whose cells are outside a range, up to so many, and says how many. */
+    int skip(int[] coarse, CoarseCells.Range range, int most) {
+      int from = at;
+      int to = Math.min(end, from + most);
+      int next = from;
+      while (next < to && !range.has(coarse[cells[next]])) {
+        next++;
+      }
+      at = next;
+      return next - from;
+    }
   }
 
   /** A key that is missing leads to cell 0, a list that stays empty. */

@@ -24,14 +24,14 @@ import org.nearwatch.storage.Stored;
  * <pre>
  *   each doc:  its record
  *   each doc, a <em>row</em>:  offset of the record:4  lat:4  lon:4  position:8
- *   where the records end:4
+ *   where the records end:4  [zeros to the end of the block]
  *   for each {@link Key}, a {@link KeyTable} of the docs that have one, by key and position
  *   [the {@link PostDigests}]
  *   the {@link TermPostings}
  *   the {@link CodeColumns}
  *   format  time  docs  first and last position  offset of rows  tables  words  columns  boxes  ids
  *       which docs are subscribes  [which are renewals  [digests  which expire  the last expiry
- *       [{@link IndexDoubts}]]]
+ *       the box round all posts  [{@link IndexDoubts}]]]
  *   the length of that last line:4
  * </pre>
  */
@@ -59,6 +59,7 @@ final class IndexSegment extends Run {
   final CodeColumns columns;
   final TermPostings words;
   final IndexDoubts doubts;
+  final Neighbourhoods neighbourhoods = new Neighbourhoods(this);
 
   /** From format level 3, the docs in the table of expiries, and its last key. */
   final BitSet expiring;
@@ -110,7 +111,7 @@ final class IndexSegment extends Run {
     for (int key = 0; key < tables.length; key++) {
       tables[key] = KeyTable.read(footer);
     }
-    words = TermPostings.read(size, footer);
+    TermPostings plain = TermPostings.read(size, footer);
     columns = new CodeColumns(size, footer);
     boxes = BoxTree.read(size, footer);
     ids = new IdFilter(footer.longs());
@@ -120,6 +121,7 @@ final class IndexSegment extends Run {
     digests = footer.hasMore() ? new PostDigests(footer.varlong()) : null;
     expiring = footer.hasMore() ? BitSet.valueOf(footer.longs()) : new BitSet();
     lastExpiry = footer.hasMore() ? footer.i64() : 0;
+    words = footer.hasMore() ? plain.asTrees(footer) : plain;
     doubts = footer.hasMore() ? IndexDoubts.read(footer) : new IndexDoubts();
     states = States.allLive(size);
   }
@@ -231,7 +233,7 @@ final class IndexSegment extends Run {
   }
 
   int firstBlockOfIndex() {
-    return (int) ((rows + (long) ROW_BYTES * size + Integer.BYTES) >> SegmentFile.BLOCK_BITS);
+    return (int) (table(Key.POSITION).start() >> SegmentFile.BLOCK_BITS);
   }
 
   BlockInput cursor() {

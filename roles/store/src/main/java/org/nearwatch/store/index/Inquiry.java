@@ -1,6 +1,8 @@
 package org.nearwatch.store.index;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.storage.PastAnswer;
@@ -14,12 +16,16 @@ import org.nearwatch.storage.StoredMatch;
  * have come or gone meanwhile.
  */
 public final class Inquiry {
-  private record Visit(List<? extends Run> runs, long lastPosition, Run.Probe probe) {}
+  /** A probe of some runs, and for each slice through where those have its records, or 0. */
+  private record Visit(List<? extends Run> runs, long[] lastPositions, Run.Probe probe) {}
 
   private final NearestSearch search;
-  private final long end;
   private final int count;
-  private long searchedThrough;
+
+  // For each slice.
+  private final long[] ends;
+  private final long[] searchedThrough;
+
   private @Nullable Visit visit;
 
   public Inquiry(Question question, View first) {
@@ -28,13 +34,19 @@ public final class Inquiry {
 
   /** The contents must have reached the question's position. What has come since plays no part. */
   public Inquiry(PastQuestion past, View first) {
-    this(past.question(), new NearestSearch.Span(past.from(), past.to(), first.removes), first);
+    this(
+        past.question(),
+        new NearestSearch.Span(
+            past.from(), past.to(), first.slices.stream().map(View.Slice::removes).toList()),
+        first);
   }
 
   private Inquiry(Question question, NearestSearch.@Nullable Span span, View first) {
-    search = new NearestSearch(question, first.shard, span);
-    end = first.end;
+    search = new NearestSearch(question, span);
     count = question.count();
+    ends = new long[first.slices.size()];
+    Arrays.setAll(ends, slice -> first.slices.get(slice).end());
+    searchedThrough = new long[ends.length];
   }
 
   /** How many matches are asked for. */
@@ -50,17 +62,29 @@ public final class Inquiry {
    */
   public boolean advance(View view, long effort) throws IOException {
     search.allow(effort);
-    for (Run run : view.runs) {
-      if (searchedThrough >= end || run.lastPosition() <= searchedThrough) {
-        continue;
+    // The segments come first, since they leave the least reach for the tails.
+    return advance(view, /* inTails= */ false) && advance(view, /* inTails= */ true);
+  }
+
+  private boolean advance(View view, boolean inTails) throws IOException {
+    for (int slice = 0; slice < ends.length; slice++) {
+      for (Run run : view.slices.get(slice).runs()) {
+        if (run instanceof Tail != inTails
+            || searchedThrough[slice] >= ends[slice]
+            || run.lastPosition() <= searchedThrough[slice]) {
+          continue;
+        }
+        if (visit == null
+            || !visit.runs().contains(run)
+            || !visit.runs().stream().allMatch(view::has)) {
+          visit = begin(run, slice, view);
+        }
+        if (!visit.probe().advance()) {
+          return false;
+        }
+        long[] last = visit.lastPositions();
+        Arrays.setAll(searchedThrough, each -> Math.max(searchedThrough[each], last[each]));
       }
-      if (visit == null || !visit.runs().contains(run) || !view.runs.containsAll(visit.runs())) {
-        visit = begin(run, view);
-      }
-      if (!visit.probe().advance()) {
-        return false;
-      }
-      searchedThrough = visit.lastPosition();
     }
     return true;
   }
@@ -69,12 +93,24 @@ public final class Inquiry {
    * All segments are walked together. A rewrite ends that walk, and the search then takes one at a
    * time, since some small segment is always about to be merged.
    */
-  private Visit begin(Run run, View view) throws IOException {
+  private Visit begin(Run run, int slice, View view) throws IOException {
+    long[] last = new long[ends.length];
     if (run instanceof Tail tail) {
-      return new Visit(List.of(tail), tail.lastPosition(), tail.search(search));
+      last[slice] = tail.lastPosition();
+      return new Visit(List.of(tail), last, tail.search(search, view.slices.get(slice)));
     }
-    List<IndexSegment> segments = Contents.segments(visit == null ? view.runs : List.of(run));
-    return new Visit(segments, segments.getLast().lastPosition(), new Walk(search, segments));
+    Walk walk = new Walk(search);
+    List<IndexSegment> walked = new ArrayList<>();
+    for (int each = 0; each < ends.length; each++) {
+      for (Run other : view.slices.get(each).runs()) {
+        if (other instanceof IndexSegment segment && (visit == null || other.equals(run))) {
+          walk.add(segment, view.slices.get(each));
+          walked.add(segment);
+          last[each] = segment.lastPosition();
+        }
+      }
+    }
+    return new Visit(walked, last, walk);
   }
 
   /** The answer to a question about the past. */

@@ -35,16 +35,14 @@ final class NearestSearch {
   static final int FILE_RECORD_EFFORT = 1024;
 
   /** What a {@link PastQuestion} adds to a search. */
-  record Span(long from, long to, RecentRemoves removes) {}
+  record Span(long from, long to, List<RecentRemoves> removes) {}
+
+  final Viewpoint viewpoint;
 
   private final Question question;
-  private final int shard;
   private final double[] pin = new double[3];
   private final byte[] where;
   private final List<AttributeCodes.Condition> conditions;
-
-  /** The {@link Bounds#extent} of its area. */
-  private final double @Nullable [] extent;
 
   private final SoughtWords words;
   private final NavigableSet<StoredMatch> found = new TreeSet<>();
@@ -58,17 +56,16 @@ final class NearestSearch {
 
   private final double[] lastVector = new double[3];
 
-  NearestSearch(Question question, int shard, @Nullable Span span) {
+  NearestSearch(Question question, @Nullable Span span) {
     this.span = span;
     this.question = question;
-    this.shard = shard;
     byte[] subscribe = question.subscribe();
     Sphere.unitVector(Records.latE7(subscribe, 0), Records.lonE7(subscribe, 0), pin, 0);
     SubscribeFacts facts = SubscribeFacts.of(subscribe, 0);
     where = facts.where();
     conditions = AttributeCodes.conditions(where);
     Bounds area = Where.bounds(where);
-    extent = area == null ? null : area.extent();
+    viewpoint = new Viewpoint(pin, area == null ? null : area.extent());
     reach = Collections.min(List.of(question.reach(), Reach.through(facts.cap())));
     words = new SoughtWords(subscribe, facts);
   }
@@ -99,7 +96,7 @@ final class NearestSearch {
   /** Once it is done, for a search with a span. */
   PastAnswer past() {
     Span asked = Objects.requireNonNull(span);
-    long since = asked.removes().since();
+    long since = asked.removes().stream().mapToLong(RecentRemoves::since).max().orElseThrow();
     if (since > asked.to()) {
       return PastAnswer.FORGOTTEN;
     }
@@ -108,7 +105,8 @@ final class NearestSearch {
             .filter(each -> reach.includes(each.match().rank(), each.match().position()))
             .distinct()
             .toList();
-    boolean isWhole = since <= asked.from() && near.size() <= PastAnswer.MOST_REMOVED;
+    boolean isWhole =
+        since <= asked.from() && near.size() <= PastAnswer.MOST_REMOVED * asked.removes().size();
     return isWhole
         ? new PastAnswer(matches(), near, PastAnswer.Memory.WHOLE)
         : new PastAnswer(matches(), List.of(), PastAnswer.Memory.END);
@@ -119,9 +117,29 @@ final class NearestSearch {
   }
 
   double leastRank(BoxTree boxes, int node) {
+    double[] extent = viewpoint.extent;
     return extent == null || boxes.meets(node, extent)
         ? boxes.leastRank(node, pin, question.after())
         : Double.NaN;
+  }
+
+  /** Those of a segment that have all its matches near the pin, if it is one of a crowd. */
+  Neighbourhood @Nullable [] neighbourhoods(Neighbourhoods ofSegment) {
+    int[] terms = words.anyOneOf;
+    byte[] subscribe = question.subscribe();
+    return terms == null
+        ? null
+        : ofSegment.of(terms, Records.latE7(subscribe, 0), Records.lonE7(subscribe, 0));
+  }
+
+  /** The cells that a post which it wants now can be in. */
+  CoarseCells.Range cellsInReach() {
+    return CoarseCells.around(pin, reach.rank());
+  }
+
+  /** Counts the look at so many docs' cells. */
+  void spend(int cells) {
+    effortLeft -= cells;
   }
 
   /** Whether a post of this rank could be among the nearest. Never for NaN. */
@@ -134,11 +152,11 @@ final class NearestSearch {
     return span == null ? states.isLive(doc) : !states.isGone(doc);
   }
 
-  boolean wants(double rank, long position, boolean isLive) {
+  boolean wants(View.Slice of, double rank, long position, boolean isLive) {
     return position > question.after()
         && reach.includes(rank, position)
         && (span == null
-            || (position <= span.to() && (isLive || span.removes().of(position) > span.from())));
+            || (position <= span.to() && (isLive || of.removes().of(position) > span.from())));
   }
 
   double rank(double[] vectors, int at) {
@@ -155,7 +173,7 @@ final class NearestSearch {
   }
 
   /** Considers a post that it wants, which it may have judged before. */
-  void judge(double rank, long position, boolean isLive, byte[] post, int effort) {
+  void judge(View.Slice of, double rank, long position, boolean isLive, byte[] post, int effort) {
     effortLeft -= effort + where.length / FILTER_BYTES_AN_EFFORT;
     long since = PostFacts.since(post, 0, position);
     if (since <= question.after() || !matches(post)) {
@@ -168,9 +186,9 @@ final class NearestSearch {
             since,
             Records.latE7(post, 0),
             Records.lonE7(post, 0),
-            shard,
+            of.shard(),
             question.withAttributes() ? StoredMatch.attributesOf(post) : null);
-    long removedAt = span == null || isLive ? Long.MAX_VALUE : span.removes().of(position);
+    long removedAt = span == null || isLive ? Long.MAX_VALUE : of.removes().of(position);
     if (span != null && removedAt <= span.to()) {
       // One that came expired was in no result, and so has pushed nothing out.
       if (!PostFacts.isOverdue(post, 0)) {

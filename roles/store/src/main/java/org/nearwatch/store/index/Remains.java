@@ -25,6 +25,7 @@ final class Remains implements Closeable {
   private final States states;
   private final Grafts grafts;
   private long rows;
+  private long tableStart;
 
   /** 0 if the rows were not found. */
   private int size;
@@ -50,6 +51,7 @@ final class Remains implements Closeable {
       IndexSegment segment = IndexSegment.open(disk, part.file());
       segment.close();
       rows = segment.rows;
+      tableStart = segment.table(Key.POSITION).start();
       size = segment.size();
       first = segment.firstPosition;
       last = segment.lastPosition();
@@ -141,8 +143,7 @@ final class Remains implements Closeable {
   }
 
   private KeyTable table() {
-    return new KeyTable(
-        rows + (long) IndexSegment.ROW_BYTES * size + Integer.BYTES, size, new long[0]);
+    return new KeyTable(tableStart, size, new long[0]);
   }
 
   private interface Reading {
@@ -173,7 +174,10 @@ final class Remains implements Closeable {
         if (rows > 0
             && bytes % IndexSegment.ROW_BYTES == 0
             && Math.ceilDiv(size, 4) == states.packed().length
-            && rowsFitRecords()) {
+            && (rowsFitRecords(end + Integer.BYTES)
+                || rowsFitRecords(
+                    (end + Integer.BYTES + SegmentFile.BLOCK_BYTES - 1)
+                        & -SegmentFile.BLOCK_BYTES))) {
           return;
         }
       } catch (IOException _) {
@@ -187,8 +191,12 @@ final class Remains implements Closeable {
     size = 0;
   }
 
-  /** Whether all that can be read agrees: each row with its record, and with the table. */
-  private boolean rowsFitRecords() {
+  /**
+   * Whether all that can be read agrees: each row with its record, and with the table. That follows
+   * the rows at once, or from format level 3 in the next block.
+   */
+  private boolean rowsFitRecords(long guessedTableStart) {
+    tableStart = guessedTableStart;
     KeyTable table = table();
     boolean any = false;
     for (int entry = 0; entry < size; entry++) {

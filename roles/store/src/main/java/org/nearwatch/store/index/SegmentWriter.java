@@ -19,6 +19,7 @@ final class SegmentWriter {
   private final long[] places;
   private final long[] positions;
   private final BoxTree boxes;
+  private final Spots spots;
   private final BitSet subscribes = new BitSet();
   private final BitSet renewals = new BitSet();
   private final ColumnWriter columns = new ColumnWriter();
@@ -41,6 +42,7 @@ final class SegmentWriter {
     places = new long[size];
     positions = new long[size];
     boxes = new BoxTree(size);
+    spots = new Spots(size);
   }
 
   /** Gives the doc's number. */
@@ -68,6 +70,7 @@ final class SegmentWriter {
     if (kind == Records.POST) {
       if (hole.latE7() == SpoiltDoc.NOWHERE) {
         boxes.add(docs, old.boxes, old.boxes.leafOf(hole.doc()), position);
+        spots.addVague(docs, old.boxes.spots(old.boxes.leafOf(hole.doc())));
       }
       if (!hole.giveCodes(columns.of(docs))) {
         doubts.ofCodes().docs().add(docs);
@@ -90,6 +93,7 @@ final class SegmentWriter {
     } else if (latE7 != SpoiltDoc.NOWHERE) {
       Sphere.unitVector(latE7, lonE7, vector, 0);
       boxes.add(docs, vector, position);
+      spots.add(docs, vector);
     }
   }
 
@@ -104,12 +108,16 @@ final class SegmentWriter {
       out.next().i32(offsets[doc]).i64(places[doc]).i64(positions[doc]);
     }
     out.next().i32(rows);
+    if (digests != null) {
+      // Else one bad block could take both a doc's row and its entry in the table of positions.
+      out.endBlock();
+    }
     IdFilter ids = new IdFilter(size - subscribes.cardinality());
     for (Key key : Key.ALL) {
       writeTable(key, tables.of(key), ids, footer);
     }
     long digestsStart = digests == null ? 0 : digests.finish(out);
-    TermPostings.write(postings, out, footer);
+    TermPostings.write(postings, level >= TermTree.LEVEL ? trees(range) : null, out, footer);
     columns.finish(size, out, footer);
     boxes.write(footer);
     footer.longs(ids.cells(), ids.cells().length);
@@ -122,12 +130,22 @@ final class SegmentWriter {
     if (digests != null) {
       kinds = expiring.toLongArray();
       footer.varint(digestsStart).longs(kinds, kinds.length).i64(lastExpiry);
+      Arrays.stream(spots.bounds).forEach(footer::i32);
     }
     if (doubts.areAny()) {
       doubts.write(footer);
     }
     out.next().raw(footer.array(), 0, footer.size()).i32(footer.size());
     out.finish();
+  }
+
+  private TermPostings.Layout trees(LongSummaryStatistics range) {
+    Objects.checkIndex(size, 1 << TermTree.DOC_BITS);
+    byte[] ages = new byte[size];
+    for (int doc = 0; doc < size; doc++) {
+      ages[doc] = (byte) TermTree.age(positions[doc], range.getMin(), range.getMax());
+    }
+    return (some, to) -> TermTree.write(some, spots, ages, to);
   }
 
   private void writeTable(Key key, Sorted entries, IdFilter ids, WireWriter footer)

@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.ImpliedKeywords;
 import org.nearwatch.core.record.IndexTerms;
 import org.nearwatch.core.record.PostWords;
@@ -20,6 +22,8 @@ import org.nearwatch.core.record.Terms;
  * letters and most of their words, so each of those is looked for only once.
  */
 final class SoughtWords {
+  private static final int FEW_WORDS = 16;
+
   /** For each word, the terms of which a post that has it has one. */
   final List<int[]> terms = new ArrayList<>();
 
@@ -28,6 +32,9 @@ final class SoughtWords {
    * each keyword of {@code all}. A spelling is given by its words' places in {@link #terms}.
    */
   final List<List<int[]>> demands = new ArrayList<>();
+
+  /** If one word is all that a match needs, and they are few, the terms of which it has one. */
+  final int @Nullable [] anyOneOf;
 
   private final List<List<SameLetters>> required = new ArrayList<>();
   private final List<SameLetters> forbidden;
@@ -45,6 +52,14 @@ final class SoughtWords {
       next += size;
     }
     forbidden = SameLetters.among(spellings.subList(next, spellings.size()));
+    boolean needsOneWord = demands.size() == 1;
+    for (int[] spelling : needsOneWord ? demands.getFirst() : List.<int[]>of()) {
+      needsOneWord &= spelling.length == 1;
+    }
+    anyOneOf =
+        needsOneWord && terms.size() <= FEW_WORDS
+            ? terms.stream().flatMapToInt(Arrays::stream).toArray()
+            : null;
   }
 
   private void demand(List<String> spellings) {

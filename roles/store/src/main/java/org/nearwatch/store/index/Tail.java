@@ -21,7 +21,10 @@ import org.nearwatch.core.wire.WireWriter;
  */
 final class Tail extends Run {
   /** What a record takes beside its bytes: its keys and vector, and the lists' slack. */
-  private static final int DOC_BYTES = 112;
+  private static final int DOC_BYTES = 118;
+
+  /** A search looks so often whether it is tired. */
+  private static final int SKIPS = 1024;
 
   /** They serve one tail after another, since the collector would copy new ones several times. */
   static final class Buffers {
@@ -36,6 +39,10 @@ final class Tail extends Run {
     private final Chains posts = new Chains();
 
     private double[] vectors = {};
+
+    /** Far smaller than the vectors, so that they stay in the processor's cache. */
+    private int[] cells = {};
+
     private long mostBytes;
   }
 
@@ -57,12 +64,14 @@ final class Tail extends Run {
     states.makeRoomFor(doc);
     if (3 * doc == own.vectors.length) {
       own.vectors = Arrays.copyOf(own.vectors, 3 * (2 * doc + 1));
+      own.cells = Arrays.copyOf(own.cells, 2 * doc + 1);
     }
     own.records.raw(record, 0, record.length);
     own.offsets.add(own.records.size());
     Key.ALL.forEach(key -> keys(key).add(key.of(position, record)));
     if (Records.kind(record, 0) == Records.POST) {
       Sphere.unitVector(Records.latE7(record, 0), Records.lonE7(record, 0), own.vectors, 3 * doc);
+      own.cells[doc] = CoarseCells.of(own.vectors, 3 * doc);
       IndexTerms.ofPost(record, term -> own.postings.add(term, doc));
       own.posts.add(0, doc);
     }
@@ -172,7 +181,7 @@ final class Tail extends Run {
   }
 
   /** For any thread. */
-  synchronized Probe search(NearestSearch search) throws IOException {
+  synchronized Probe search(NearestSearch search, View.Slice slice) throws IOException {
     WordSieve words = search.sieve(own.postings::size);
     Chains.Cursor[] cursors =
         words.takesAnyDoc()
@@ -182,9 +191,11 @@ final class Tail extends Run {
                 .toArray(Chains.Cursor[]::new);
     return new Scan(
         search,
+        slice,
         cursors,
         states.shared(),
         own.vectors,
+        own.cells,
         keys(Key.POSITION).elements(),
         own.records.array(),
         own.offsets.elements());
@@ -192,31 +203,40 @@ final class Tail extends Run {
 
   private record Scan(
       NearestSearch search,
+      View.Slice slice,
       Chains.Cursor[] cursors,
       States states,
       double[] vectors,
+      int[] cells,
       long[] positions,
       byte[] records,
       int[] offsets)
       implements Probe {
     @Override
     public boolean advance() {
+      CoarseCells.Range near = search.cellsInReach();
       for (Chains.Cursor docs : cursors) {
         while (docs.hasNext()) {
           if (!search.mayLookAtAnother()) {
             return false;
           }
+          search.spend(docs.skip(cells, near, SKIPS));
+          if (!docs.hasNext()) {
+            break;
+          }
           int doc = docs.next();
           double rank = search.rank(vectors, 3 * doc);
           if (search.wants(rank)
               && search.wants(states, doc)
-              && search.wants(rank, positions[doc], states.isLive(doc))) {
+              && search.wants(slice, rank, positions[doc], states.isLive(doc))) {
             search.judge(
+                slice,
                 rank,
                 positions[doc],
                 states.isLive(doc),
                 record(records, offsets, doc),
                 NearestSearch.HEAP_RECORD_EFFORT);
+            near = search.cellsInReach();
           }
         }
       }

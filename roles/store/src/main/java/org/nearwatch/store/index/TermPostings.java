@@ -3,6 +3,7 @@ package org.nearwatch.store.index;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
@@ -11,38 +12,53 @@ import org.nearwatch.core.wire.WireWriter;
  * jumps into the middle of them, and reads only a few.
  *
  * <pre>
- *   each posting, by term and doc:  doc:4
- *   a {@link KeyTable} of each term's first posting, with one more entry for the end
- *   in the segment's last line:  that table  where the postings begin
+ *   each term:  a {@link TermTree}; or before its level, each posting by doc:  doc:4
+ *   a {@link KeyTable} of where each term begins, in postings' sizes, with one more entry for the end
+ *   in the segment's last line:  that table  where the postings begin  [the box round all posts]
  * </pre>
+ *
+ * @param bounds that box of {@link Spots}, if they are trees
  */
-record TermPostings(KeyTable terms, long start, int docs) {
+record TermPostings(KeyTable terms, long start, int docs, int @Nullable [] bounds) {
   private static final long END = Integer.MAX_VALUE + 1L;
+
+  /** Writes the postings of one term, whose docs are in order. */
+  interface Layout {
+    void write(IntArrayList docs, BlockWriter out) throws IOException;
+  }
 
   /** The postings of one term. */
   final class Postings implements Interpolation.Keys {
     private final BlockInput in;
-    private final int from;
-    private final int to;
+    private final long offset;
+    private final int size;
 
     /** The last search and its answer, since the next is seldom far from it. */
     private int sought;
 
     private int found;
 
-    private Postings(BlockInput in, int from, int to) {
+    /** Between two values of the table of terms. */
+    private Postings(BlockInput in, int from, int to) throws IOException {
       this.in = in;
-      this.from = from;
-      this.to = to;
-      found = from;
+      boolean hasBoxes = bounds != null && to - from > TermTree.LEAF;
+      size = hasBoxes ? (int) in.at(start + (long) stride() * from).readLong() : to - from;
+      offset = start + (long) stride() * (to - size);
+    }
+
+    /** Reads some of the boxes or postings of a level of its tree. */
+    byte[] read(int level, int first, int count, byte[] into) throws IOException {
+      int bytes = level == 0 ? TermTree.POSTING_BYTES : TermTree.BOX_BYTES;
+      in.at(offset - TermTree.depth(size, level) + (long) bytes * first);
+      return in.read(into, bytes * count);
     }
 
     int size() {
-      return to - from;
+      return size;
     }
 
     int doc(int posting) throws IOException {
-      return in.at(start + (long) Integer.BYTES * posting).readInt();
+      return in.at(offset + (long) stride() * posting).readInt() & TermTree.DOC_MASK;
     }
 
     @Override
@@ -53,9 +69,9 @@ record TermPostings(KeyTable terms, long start, int docs) {
     /** The first posting whose doc is no less than this, or their end. */
     int first(int least) throws IOException {
       if (least > sought) {
-        found = Interpolation.first(this, least, found, to, sought, docs);
+        found = Interpolation.first(this, least, found, size, sought, docs);
       } else if (least < sought) {
-        found = Interpolation.first(this, least, from, found, 0, sought);
+        found = Interpolation.first(this, least, 0, found, 0, sought);
       }
       sought = least;
       return found;
@@ -63,12 +79,18 @@ record TermPostings(KeyTable terms, long start, int docs) {
 
     boolean has(int doc) throws IOException {
       int posting = first(doc);
-      return posting < to && doc(posting) == doc;
+      return posting < size && doc(posting) == doc;
     }
   }
 
-  /** The docs of one term may come in any order. */
-  static void write(Sorted postings, BlockWriter out, WireWriter footer) throws IOException {
+  private int stride() {
+    return bounds == null ? Integer.BYTES : TermTree.POSTING_BYTES;
+  }
+
+  /** The docs of one term may come in any order. {@code trees} is null before their level. */
+  static void write(Sorted postings, @Nullable Layout trees, BlockWriter out, WireWriter footer)
+      throws IOException {
+    int stride = trees == null ? Integer.BYTES : TermTree.POSTING_BYTES;
     long start = out.length();
     IntArrayList terms = new IntArrayList();
     IntArrayList firsts = IntArrayList.of(0);
@@ -79,11 +101,15 @@ record TermPostings(KeyTable terms, long start, int docs) {
         docs.add(postings.doc);
       }
       Arrays.sort(docs.elements(), 0, docs.size());
-      for (int i = 0; i < docs.size(); i++) {
-        out.next().i32(docs.getInt(i));
+      if (trees == null) {
+        for (int i = 0; i < docs.size(); i++) {
+          out.next().i32(docs.getInt(i));
+        }
+      } else {
+        trees.write(docs, out);
       }
       terms.add((int) term);
-      firsts.add(firsts.topInt() + docs.size());
+      firsts.add(Math.toIntExact((out.length() - start) / stride));
     }
     KeyTable.Writer table = new KeyTable.Writer(out);
     for (int i = 0; i < firsts.size(); i++) {
@@ -94,7 +120,14 @@ record TermPostings(KeyTable terms, long start, int docs) {
   }
 
   static TermPostings read(int docs, WireReader footer) {
-    return new TermPostings(KeyTable.read(footer), footer.varlong(), docs);
+    return new TermPostings(KeyTable.read(footer), footer.varlong(), docs, null);
+  }
+
+  /** The same, as trees, whose box comes next. */
+  TermPostings asTrees(WireReader footer) {
+    int[] box = new int[Spots.EDGES];
+    Arrays.setAll(box, _ -> footer.i32());
+    return new TermPostings(terms, start, docs, box);
   }
 
   Postings of(int term, BlockInput in) throws IOException {
@@ -120,7 +153,7 @@ record TermPostings(KeyTable terms, long start, int docs) {
         var own =
             new Postings(
                 forPostings, terms.value(forTerms, entry), terms.value(forTerms, entry + 1));
-        for (int posting = own.from; posting < own.to; posting++) {
+        for (int posting = 0; posting < own.size; posting++) {
           visitor.visit(term, own.doc(posting));
         }
         least = term + 1;
@@ -136,20 +169,25 @@ record TermPostings(KeyTable terms, long start, int docs) {
 
   Sorted all(BlockInput forTerms, BlockInput forPostings) {
     Sorted heads = terms.entries(forTerms);
-    forPostings.at(start);
     return new Sorted() {
+      private @Nullable Postings own;
       private int passed;
 
       @Override
       boolean next() throws IOException {
-        while (passed == heads.doc) {
+        if (own == null || passed == own.size) {
+          if (own == null && !heads.next()) {
+            return false;
+          }
           key = heads.key;
+          int from = heads.doc;
           if (!heads.next()) {
             return false;
           }
+          own = new Postings(forPostings, from, heads.doc);
+          passed = 0;
         }
-        passed++;
-        return take(key, forPostings.readInt());
+        return take(key, own.doc(passed++));
       }
     };
   }

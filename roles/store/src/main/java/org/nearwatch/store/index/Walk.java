@@ -2,6 +2,7 @@ package org.nearwatch.store.index;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import java.io.IOException;
@@ -20,13 +21,14 @@ import org.nearwatch.store.index.TermPostings.Postings;
  */
 final class Walk implements Run.Probe {
   /*
-   * Its time goes into missing the processor's cache. So it goes down a tree without a look at the
-   * postings, to a box that would have two of them if they were spread evenly, and jumps to those.
-   * Where that guess has failed a few times, it counts the postings of each box.
+   * It goes down the TermTree of each of its rarest terms. With no words, or in an old segment, it
+   * takes the tree of all docs instead. It then goes down without a look at the postings, to a box
+   * that would have two of them if they were spread evenly, and jumps to those. Where that guess
+   * has failed a few times, it counts the postings of each box.
    *
    * A lead is what may hold a match, in one number that sorts nearest first:
    *
-   *   no more than its rank:19  ground:16  kind:2  node or doc:26
+   *   no more than its rank:19  ground:15  kind:3  node, fan, ring or doc:26
    */
 
   private static final int EXPECTED_POSTINGS = 2;
@@ -41,26 +43,39 @@ final class Walk implements Run.Probe {
   private static final int MOST_LEADS = 1024;
 
   private static final int KIND_SHIFT = 26;
-  private static final int GROUND_SHIFT = 28;
+  private static final int GROUND_SHIFT = 29;
   private static final int RANK_SHIFT = 44;
 
-  /** The kinds of lead: a doc by its own rank, a doc by its leaf's, and a box. */
+  /** The kinds of lead: a doc by its own rank, a doc by its leaf's, a box, a fan and a ring. */
   private static final int PLACED = 0;
 
   private static final int POSTED = 1;
   private static final int BOX = 2;
+  private static final int FAN = 3;
+  private static final int RING = 4;
+
+  /** A ring is named by its term, and then by so many bits. */
+  private static final int RING_BITS = 8;
+
+  /** Once so many docs have been taken in turn, most will be ruled out, and a leaf goes at once. */
+  private static final int DOCS_IN_TURN = 256;
+
+  /** A doc with several terms comes once for each, and those come close together. */
+  private static final int MOST_SEEN = 4096;
 
   private final NearestSearch search;
   private final List<Ground> grounds = new ArrayList<>();
   private final LongHeapPriorityQueue leads = new LongHeapPriorityQueue(64);
 
-  Walk(NearestSearch search, List<IndexSegment> segments) throws IOException {
+  Walk(NearestSearch search) {
     this.search = search;
-    for (IndexSegment segment : segments) {
-      if (search.wants(search.leastRank(segment.boxes, 1))) {
-        grounds.add(new Ground(grounds.size(), segment));
-        grounds.getLast().begin();
-      }
+  }
+
+  /** Takes in a segment, before it begins. */
+  void add(IndexSegment segment, View.Slice slice) throws IOException {
+    if (search.wants(search.leastRank(segment.boxes, 1))) {
+      grounds.add(new Ground(grounds.size(), segment, slice));
+      grounds.getLast().begin();
     }
   }
 
@@ -75,6 +90,8 @@ final class Walk implements Run.Probe {
       int item = field(lead, 0, KIND_SHIFT);
       switch (field(lead, KIND_SHIFT, GROUND_SHIFT)) {
         case BOX -> ground.open(item);
+        case FAN -> ground.follow(item);
+        case RING -> ground.openRing(item);
         case POSTED -> ground.place(item);
         default -> ground.read(item, /* mayWait= */ false);
       }
@@ -94,6 +111,7 @@ final class Walk implements Run.Probe {
   private final class Ground {
     private final int number;
     private final IndexSegment segment;
+    private final View.Slice slice;
     private final BlockInput in;
     private final Int2ObjectOpenHashMap<Postings> known = new Int2ObjectOpenHashMap<>(4);
 
@@ -108,7 +126,19 @@ final class Walk implements Run.Probe {
 
     private int guesses;
 
-    Ground(int number, IndexSegment segment) {
+    /** With null for those that are done with. */
+    private final List<@Nullable Fan> fans = new ArrayList<>();
+
+    private @Nullable IntSet seen;
+    private boolean mayRepeat;
+    private int taken;
+    private Neighbourhood[] neighbourhoods = {};
+
+    /** An older posting is from before the question's position, or -1 if none is. */
+    private int leastAge = -1;
+
+    Ground(int number, IndexSegment segment, View.Slice slice) {
+      this.slice = slice;
       this.number = Objects.checkIndex(number, 1 << (RANK_SHIFT - GROUND_SHIFT));
       Objects.checkIndex(segment.size(), 1 << KIND_SHIFT);
       this.segment = segment;
@@ -121,6 +151,43 @@ final class Walk implements Run.Probe {
       if (sieve == null) {
         return;
       }
+      if (search.after() >= segment.firstPosition) {
+        leastAge = TermTree.age(search.after(), segment.firstPosition, segment.lastPosition());
+      }
+      Neighbourhood[] near =
+          segment.words.bounds() == null ? null : search.neighbourhoods(segment.neighbourhoods);
+      if (near == null) {
+        beginInFile();
+        return;
+      }
+      neighbourhoods = near;
+      mayRepeat = near.length > 1;
+      for (int term = 0; term < near.length; term++) {
+        noteRing(term, 0);
+      }
+    }
+
+    private void noteRing(int term, int ring) {
+      double rank = neighbourhoods[term].leastRank(ring, search.viewpoint.pin);
+      note(rank, RING, term << RING_BITS | ring);
+    }
+
+    /** Beyond the last ring, the search begins again in the file. */
+    void openRing(int item) throws IOException {
+      int term = item >> RING_BITS;
+      int ring = item & ((1 << RING_BITS) - 1);
+      if (words != null) {
+        return;
+      } else if (ring == neighbourhoods[term].rings()) {
+        mayRepeat = true;
+        beginInFile();
+      } else {
+        add(new Fan(neighbourhoods[term], ring, search.viewpoint, leastAge));
+        noteRing(term, ring + 1);
+      }
+    }
+
+    private void beginInFile() throws IOException {
       words = search.sieve(each -> postings(each).size());
       long count = words.takesAnyDoc() ? segment.size() : 0;
       for (int term : words.rarestTerms()) {
@@ -130,7 +197,14 @@ final class Walk implements Run.Probe {
           count += postings.size();
         }
       }
-      if (count > 0) {
+      int[] bounds = segment.words.bounds();
+      if (bounds != null && !words.takesAnyDoc()) {
+        mayRepeat |= tracks.size() > 1;
+        for (Postings track : tracks) {
+          var _ = search.mayLookAtAnother();
+          add(Fan.of(track, bounds, search.viewpoint, leastAge));
+        }
+      } else if (count > 0) {
         guessedSpan =
             Math.max(BoxTree.LEAF_DOCS, (long) EXPECTED_POSTINGS * segment.size() / count);
         note(0, BOX, 1);
@@ -145,7 +219,7 @@ final class Walk implements Run.Probe {
         return;
       }
       for (int doc : IntStream.concat(ofTerms.docs().intStream(), uncoded.intStream()).toArray()) {
-        double rank = search.leastRank(segment.boxes, segment.boxes.leafOf(doc));
+        double rank = leafRank(doc);
         if (search.wants(rank)
             && search.wants(segment.states, doc)
             && (uncoded.contains(doc) || (sieve != null && sieve.mayPass(doc)))) {
@@ -178,6 +252,67 @@ final class Walk implements Run.Probe {
         long rest = (long) number << GROUND_SHIFT | (long) kind << KIND_SHIFT | item;
         leads.enqueue(bits >>> (RANK_SHIFT - Integer.SIZE) << RANK_SHIFT | rest);
       }
+    }
+
+    private void add(Fan fan) throws IOException {
+      if (fan.isLeaf() && (taken > DOCS_IN_TURN || leads.size() >= MOST_LEADS)) {
+        fan.takeAll((rank, posting) -> take(rank, posting, /* isNearest= */ false));
+      } else if (search.wants(fan.leastRank())) {
+        note(fan.leastRank(), FAN, fans.size());
+        fans.add(fan);
+      }
+    }
+
+    /** Takes the nearest box or posting of a fan. */
+    void follow(int number) throws IOException {
+      Fan fan = Objects.requireNonNull(fans.get(number));
+      double rank = fan.leastRank();
+      if (!search.wants(rank)) {
+        return;
+      } else if (fan.isLeaf()) {
+        taken++;
+        take(rank, fan.takePosting(), /* isNearest= */ true);
+      } else {
+        add(fan.takeBox(search.viewpoint, leastAge));
+      }
+      if (search.wants(fan.leastRank())) {
+        note(fan.leastRank(), FAN, number);
+      } else {
+        fans.set(number, null);
+      }
+    }
+
+    private void take(double rank, int posting, boolean isNearest) throws IOException {
+      int doc = posting & TermTree.DOC_MASK;
+      var _ = search.mayLookAtAnother();
+      // A posting may not tell where its post is, whether that is in an area, or how old it is.
+      boolean isInDoubt =
+          rank == 0 || search.viewpoint.extent != null || posting >>> TermTree.DOC_BITS == leastAge;
+      double least = isInDoubt ? Math.max(rank, leafRank(doc)) : rank;
+      if (!search.wants(least)
+          || !search.wants(segment.states, doc)
+          || !Objects.requireNonNull(sieve).mayPass(doc)
+          || isRepeat(doc)) {
+        return;
+      }
+      if ((isNearest && least == rank) || leads.size() >= MOST_LEADS) {
+        place(doc);
+      } else {
+        note(least, POSTED, doc);
+      }
+    }
+
+    private double leafRank(int doc) {
+      return search.leastRank(segment.boxes, segment.boxes.leafOf(doc));
+    }
+
+    private boolean isRepeat(int doc) {
+      if (!mayRepeat) {
+        return false;
+      } else if (seen == null || seen.size() == MOST_SEEN) {
+        seen = new IntOpenHashSet();
+      }
+      return !seen.add(doc);
     }
 
     void open(int box) throws IOException {
@@ -241,7 +376,7 @@ final class Walk implements Run.Probe {
 
     private void consider(int doc) throws IOException {
       var _ = search.mayLookAtAnother();
-      double rank = search.leastRank(segment.boxes, segment.boxes.leafOf(doc));
+      double rank = leafRank(doc);
       if (!search.wants(rank)
           || !search.wants(segment.states, doc)
           || !Objects.requireNonNull(sieve).mayPass(doc)) {
@@ -260,7 +395,7 @@ final class Walk implements Run.Probe {
             var _ = search.mayLookAtAnother();
             return postings(term).has(doc);
           };
-      if (Objects.requireNonNull(words).mayMatch(has)) {
+      if (words == null || words.mayMatch(has)) {
         read(doc, leads.size() < MOST_LEADS);
       }
     }
@@ -280,9 +415,14 @@ final class Walk implements Run.Probe {
       boolean isLive = segment.states.isLive(doc);
       if (mayWait && !leads.isEmpty() && rank > leastRank(leads.firstLong())) {
         note(rank, PLACED, doc);
-      } else if (search.wants(rank, position, isLive)) {
+      } else if (search.wants(slice, rank, position, isLive)) {
         search.judge(
-            rank, position, isLive, segment.record(in, in, doc), NearestSearch.FILE_RECORD_EFFORT);
+            slice,
+            rank,
+            position,
+            isLive,
+            segment.record(in, in, doc),
+            NearestSearch.FILE_RECORD_EFFORT);
       }
     }
   }
