@@ -28,6 +28,7 @@ import org.nearwatch.testkit.SimDisk;
 /** The nearest lamp is in a result, and then goes bad on every store node. */
 class UnreadablePostsTest {
   private static final String SPOILT = "spoilt";
+  private static final int BLOCK_BYTES = 256;
   private static final byte[] ID = "0".getBytes(UTF_8);
 
   private final Bazaar bazaar =
@@ -176,6 +177,16 @@ class UnreadablePostsTest {
     assertThat(bazaar.result(search)).containsExactly(position);
   }
 
+  /** In a segment, a checksum follows each block, and may stand amid the bytes. */
+  private static int find(byte[] bytes, byte[] file) {
+    StringBuilder content = new StringBuilder();
+    for (int at = 0; at < file.length; at += BLOCK_BYTES + Integer.BYTES) {
+      content.append(new String(file, at, Math.min(BLOCK_BYTES, file.length - at), ISO_8859_1));
+    }
+    int at = content.indexOf(new String(bytes, ISO_8859_1));
+    return at + at / BLOCK_BYTES * Integer.BYTES;
+  }
+
   private void spoilInTheStore(byte[] bytes) throws IOException {
     bazaar.awaitTrimmed(bazaar.feed.end());
     List<NodeSpec> stores = bazaar.cluster.all(Role.STORE);
@@ -183,7 +194,7 @@ class UnreadablePostsTest {
     for (NodeSpec store : stores) {
       SimDisk disk = bazaar.cluster.machine(store).disk();
       for (String file : disk.list()) {
-        int at = new String(disk.readAll(file), ISO_8859_1).indexOf(new String(bytes, ISO_8859_1));
+        int at = find(bytes, disk.readAll(file));
         for (int bit = 0; at >= 0 && bit < 4; bit++) {
           disk.flipBit(file, at, bit);
         }

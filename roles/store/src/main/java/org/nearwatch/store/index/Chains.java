@@ -11,14 +11,15 @@ import java.util.Arrays;
  * to follow.
  *
  * <pre>
- *   a list:  size  where its docs are
+ *   a list:  size  where its docs are  the last of them
  * </pre>
  *
  * <p>Its docs lie in a row, which moves to one of twice the length when it is full.
  */
 final class Chains {
   private static final int ROW = 1;
-  private static final int HEAD = 2;
+  private static final int LAST = 2;
+  private static final int HEAD = 3;
 
   /** In a table that has just doubled. */
   private static final int KEY_BYTES = 22;
@@ -70,7 +71,7 @@ final class Chains {
       lists.put(key, list);
     }
     int size = cells[list];
-    if (size > 0 && cells[cells[list + ROW] + size - 1] == doc) {
+    if (size > 0 && cells[list + LAST] == doc) {
       return;
     }
     if ((size & (size - 1)) == 0) {
@@ -79,6 +80,7 @@ final class Chains {
       cells[list + ROW] = row;
     }
     cells[cells[list + ROW] + size] = doc;
+    cells[list + LAST] = doc;
     cells[list]++;
   }
 

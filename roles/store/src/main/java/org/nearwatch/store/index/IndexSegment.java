@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
@@ -343,8 +344,11 @@ final class IndexSegment extends Run {
       public Docs docs() {
         BlockInput forRows = BlockInput.inBulk(file, own);
         BlockInput forRecords = BlockInput.inBulk(file, own);
+        BlockInput forDigests = BlockInput.inBulk(file, own);
+        PostDigests known = digests;
         return new Docs() {
           private int passed;
+          private int posts;
 
           @Override
           boolean next() throws IOException {
@@ -353,6 +357,8 @@ final class IndexSegment extends Run {
             }
             record = record(forRows, forRecords, passed);
             position = row(forRows, passed, POSITION).readLong();
+            boolean hasDigests = known != null && kind(passed) == Records.POST;
+            digests = hasDigests ? Objects.requireNonNull(known).read(forDigests, posts++) : null;
             return take(placeOf(record, 0), passed++);
           }
         };

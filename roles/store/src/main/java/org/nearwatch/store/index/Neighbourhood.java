@@ -22,7 +22,7 @@ import org.nearwatch.store.index.TermPostings.Postings;
  *     any post in it or beyond it; infinite if there is none
  */
 record Neighbourhood(double[] middle, int[] postings, double[] chords) {
-  static final int STRIDE = 4;
+  static final int STRIDE = Spots.STRIDE;
 
   /** It has all posts this near, which is 1 km, and one ring more. */
   private static final double CHORD = 1000 / Sphere.RADIUS_METERS;

@@ -36,11 +36,11 @@ final class Neighbourhoods {
 
   /** Those of all the terms, or null unless a crowd has asked for each. */
   Neighbourhood @Nullable [] of(int[] terms, int latE7, int lonE7) {
-    long cell = (latE7 >>> CELL_BITS << CELL_BITS) | (lonE7 >>> CELL_BITS);
+    int cell = (latE7 >>> CELL_BITS << CELL_BITS) | (lonE7 >>> CELL_BITS);
     Neighbourhood[] all = new Neighbourhood[terms.length];
     boolean hasAll = true;
     for (int i = 0; i < terms.length; i++) {
-      long subject = cell << Integer.SIZE | Integer.toUnsignedLong(terms[i]);
+      long subject = (long) cell << Integer.SIZE | Integer.toUnsignedLong(terms[i]);
       Neighbourhood own = known.get(subject);
       if (own == null && isCrowded(subject)) {
         own = make(subject, terms[i], middle(latE7), middle(lonE7));

@@ -121,7 +121,10 @@ public final class Rewrite {
     for (Sorted.Merged all = new Sorted.Merged(parts); all.next(); ) {
       Run.Docs from = parts.get(all.run);
       boolean isGone = states.get(all.run).isGone(all.doc);
-      number(all.run, all.doc, isGone ? LEFT_OUT : writer.add(from.position, from.record));
+      number(
+          all.run,
+          all.doc,
+          isGone ? LEFT_OUT : writer.add(from.position, from.record, from.digests));
     }
   }
 
@@ -150,7 +153,7 @@ public final class Rewrite {
         int next =
             record == null
                 ? writer.add(position, SpoiltDoc.at(own, doc), index.doubts)
-                : writer.add(position, record);
+                : writer.add(position, record, null);
         number(0, doc, next);
         index.add(doc, next, position, record);
       }

@@ -21,21 +21,46 @@ abstract sealed class Run permits Tail, IndexSegment {
     long position;
     byte[] record = {};
 
+    /** The post's {@link PostDigests}, if the run has them at hand. */
+    byte @Nullable [] digests;
+
+    /**
+     * Four steps down the curve at once. By how the square is mirrored and four bits each of x and
+     * y, it has eight bits of the place and how the next square is mirrored.
+     */
+    private static final short[] STEPS = steps();
+
     /** Hilbert's, which has no jumps to widen a box. Only the speed of a search depends on it. */
     static long placeOf(byte[] data, int at) {
       int x = Records.lonE7(data, at) ^ Integer.MIN_VALUE;
       int y = Records.latE7(data, at) ^ Integer.MIN_VALUE;
       long place = 0;
-      for (int bit = Integer.SIZE - 1; bit >= 0; bit--) {
-        int right = (x >>> bit) & 1;
-        int up = (y >>> bit) & 1;
-        place = (place << 2) | ((3 * right) ^ up);
-        // The two lower quarters are mirrored, each in one of the diagonals.
-        int change = (x ^ y ^ -right) & (up - 1);
-        x ^= change;
-        y ^= change;
+      for (int bit = Integer.SIZE - 4, mirror = 0; bit >= 0; bit -= 4) {
+        int step = STEPS[mirror << 8 | (x >>> bit & 15) << 4 | (y >>> bit & 15)];
+        place = place << 8 | step >> 2;
+        mirror = step & 3;
       }
       return place ^ Long.MIN_VALUE;
+    }
+
+    /** A square's x and y may be swapped, which is 1, and inverted, which is 2. */
+    private static short[] steps() {
+      short[] steps = new short[4 << 8];
+      for (int from = 0; from < steps.length; from++) {
+        int mirror = from >> 8;
+        int place = 0;
+        for (int bit = 3; bit >= 0; bit--) {
+          int x = (from >> (4 + bit) ^ mirror >> 1) & 1;
+          int y = (from >> bit ^ mirror >> 1) & 1;
+          int right = (mirror & 1) == 0 ? x : y;
+          int up = (mirror & 1) == 0 ? y : x;
+          place = place << 2 | ((3 * right) ^ up);
+          // The two lower quarters are mirrored, each in one of the diagonals.
+          mirror ^= up == 0 ? 1 | right << 1 : 0;
+        }
+        steps[from] = (short) (place << 2 | mirror);
+      }
+      return steps;
     }
   }
 

@@ -45,14 +45,16 @@ final class SegmentWriter {
     spots = new Spots(size);
   }
 
-  /** Gives the doc's number. */
-  int add(long position, byte[] record) throws IOException {
+  /** Gives the doc's number. A post's digests are worked out unless they are given. */
+  int add(long position, byte[] record, byte @Nullable [] known) throws IOException {
     byte kind = Run.kindOf(record, 0);
     addRow(position, kind, Records.latE7(record, 0), Records.lonE7(record, 0));
     out.next().raw(record, 0, record.length);
     if (kind == Records.POST) {
       AttributeCodes.forEach(record, columns.of(docs));
-      if (digests != null) {
+      if (digests != null && known != null) {
+        digests.add(known);
+      } else if (digests != null) {
         digests.addPost(record);
       }
     }
@@ -141,11 +143,10 @@ final class SegmentWriter {
 
   private TermPostings.Layout trees(LongSummaryStatistics range) {
     Objects.checkIndex(size, 1 << TermTree.DOC_BITS);
-    byte[] ages = new byte[size];
     for (int doc = 0; doc < size; doc++) {
-      ages[doc] = (byte) TermTree.age(positions[doc], range.getMin(), range.getMax());
+      spots.setAge(doc, TermTree.age(positions[doc], range.getMin(), range.getMax()));
     }
-    return (some, to) -> TermTree.write(some, spots, ages, to);
+    return (some, to) -> TermTree.write(spots.gather(some), some.size(), spots, to);
   }
 
   private void writeTable(Key key, Sorted entries, IdFilter ids, WireWriter footer)

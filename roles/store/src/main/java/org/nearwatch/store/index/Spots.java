@@ -2,6 +2,8 @@ package org.nearwatch.store.index;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 
 /**
  * Where a new segment's posts are, for its {@link TermTree}s. A <em>spot</em> is a unit vector in
@@ -11,17 +13,24 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 final class Spots {
   static final double UNITS = 1 << 29;
   static final int EDGES = 6;
+  static final int STRIDE = 4;
+
+  /** The x of a doc that has only a box. */
+  private static final int VAGUE = Integer.MIN_VALUE;
 
   /** Round them all. */
   final int[] bounds = emptyBox();
 
+  /** For each doc, so that it takes one miss of the processor's cache: its age and doc, x, y, z. */
   private final int[] spots;
+
+  private int[] gathered = {};
 
   /** The holes of which only a box is known. */
   private final Int2ObjectMap<int[]> vague = new Int2ObjectOpenHashMap<>();
 
   Spots(int docs) {
-    spots = new int[3 * docs];
+    spots = new int[STRIDE * docs];
   }
 
   static int[] emptyBox() {
@@ -35,33 +44,46 @@ final class Spots {
 
   void add(int doc, double[] vector) {
     for (int axis = 0; axis < 3; axis++) {
-      spots[3 * doc + axis] = of(vector[axis]);
+      spots[STRIDE * doc + 1 + axis] = of(vector[axis]);
     }
-    widen(bounds, doc);
+    widen(bounds, spots, STRIDE * doc);
   }
 
   void addVague(int doc, int[] box) {
     vague.put(doc, box);
-    widen(bounds, doc);
+    spots[STRIDE * doc + 1] = VAGUE;
+    widen(bounds, box);
   }
 
-  boolean isVague(int doc) {
-    return !vague.isEmpty() && vague.containsKey(doc);
+  void setAge(int doc, int age) {
+    spots[STRIDE * doc] = age << TermTree.DOC_BITS | doc;
   }
 
-  int at(int doc, int axis) {
-    return spots[3 * doc + axis];
+  /** Copies the entries of some docs into a row, which holds until the next call. */
+  int[] gather(IntArrayList docs) {
+    gathered = IntArrays.grow(gathered, STRIDE * docs.size(), 0);
+    int[] from = docs.elements();
+    for (int i = 0; i < docs.size(); i++) {
+      for (int field = 0; field < STRIDE; field++) {
+        gathered[STRIDE * i + field] = spots[STRIDE * from[i] + field];
+      }
+    }
+    return gathered;
   }
 
-  /** Makes a box hold a doc. */
-  void widen(int[] box, int doc) {
-    if (isVague(doc)) {
-      widen(box, vague.get(doc));
+  static boolean isVague(int[] entries, int at) {
+    return entries[at + 1] == VAGUE;
+  }
+
+  /** Makes a box hold the doc of an entry. */
+  void widen(int[] box, int[] entries, int at) {
+    if (isVague(entries, at)) {
+      widen(box, vague.get(entries[at] & TermTree.DOC_MASK));
       return;
     }
     for (int axis = 0; axis < 3; axis++) {
-      box[2 * axis] = Math.min(box[2 * axis], at(doc, axis));
-      box[2 * axis + 1] = Math.max(box[2 * axis + 1], at(doc, axis));
+      box[2 * axis] = Math.min(box[2 * axis], entries[at + 1 + axis]);
+      box[2 * axis + 1] = Math.max(box[2 * axis + 1], entries[at + 1 + axis]);
     }
   }
 

@@ -1,6 +1,5 @@
 package org.nearwatch.store.index;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,45 +71,44 @@ final class TermTree {
     return (int) ((position - first) >> Math.max(0, bits - (Integer.SIZE - DOC_BITS)));
   }
 
-  /** The docs are in order, and {@code ages} has that of every doc. It blocks. */
-  static void write(IntArrayList docs, Spots spots, byte[] ages, BlockWriter out)
-      throws IOException {
-    int size = docs.size();
-    List<int[]> leaves = size > LEAF ? writeBoxes(docs, spots, out) : List.of(spots.bounds);
+  /** Writes so many {@linkplain Spots#gather entries}, whose docs are in order. It blocks. */
+  static void write(int[] entries, int size, Spots spots, BlockWriter out) throws IOException {
+    List<int[]> leaves =
+        size > LEAF ? writeBoxes(entries, size, spots, out) : List.of(spots.bounds);
     for (int from = 0; from < size; from += LEAF) {
       int[] box = leaves.get(from / LEAF);
       int shift = cellShift(box, 0);
       WireWriter leaf = out.next();
       for (int i = from; i < Math.min(size, from + LEAF); i++) {
-        int doc = docs.getInt(i);
+        int at = Spots.STRIDE * i;
         int cell = 0;
         for (int axis = 0; axis < 3; axis++) {
-          cell = cell << CELL_BITS | (spots.at(doc, axis) - box[2 * axis]) >> shift;
+          cell = cell << CELL_BITS | (entries[at + 1 + axis] - box[2 * axis]) >> shift;
         }
-        leaf.i32(ages[doc] << DOC_BITS | doc).i32(spots.isVague(doc) ? VAGUE : cell);
+        leaf.i32(entries[at]).i32(Spots.isVague(entries, at) ? VAGUE : cell);
       }
     }
   }
 
   /** Gives those of the leaves. */
-  private static List<int[]> writeBoxes(IntArrayList docs, Spots spots, BlockWriter out)
+  private static List<int[]> writeBoxes(int[] entries, int size, Spots spots, BlockWriter out)
       throws IOException {
     List<List<int[]>> levels = new ArrayList<>();
-    for (int level = 1; level <= top(docs.size()); level++) {
+    for (int level = 1; level <= top(size); level++) {
       List<int[]> boxes = new ArrayList<>();
-      for (int i = 0, below = count(docs.size(), level - 1); i < below; i++) {
+      for (int i = 0, below = count(size, level - 1); i < below; i++) {
         if ((i & ((level == 1 ? LEAF : FAN) - 1)) == 0) {
           boxes.add(Spots.emptyBox());
         }
         if (level == 1) {
-          spots.widen(boxes.getLast(), docs.getInt(i));
+          spots.widen(boxes.getLast(), entries, Spots.STRIDE * i);
         } else {
           Spots.widen(boxes.getLast(), levels.getLast().get(i));
         }
       }
       levels.add(boxes);
     }
-    out.next().i64(docs.size());
+    out.next().i64(size);
     for (List<int[]> boxes : levels.reversed()) {
       for (int[] box : boxes) {
         WireWriter edges = out.next();
