@@ -106,6 +106,11 @@ final class Liveness {
     return !downSince.containsKey(name);
   }
 
+  /** Whether it is down, and this planner has seen it up. */
+  boolean wentDown(String name) {
+    return !isUp(name) && seenUp.contains(name);
+  }
+
   /** Whether a matcher or a store node last said that its disk takes no writes. */
   boolean isDiskFailing(String name) {
     return diskFailing.contains(name);

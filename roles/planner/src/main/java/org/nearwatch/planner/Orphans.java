@@ -5,7 +5,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.nearwatch.core.cluster.Domain;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Roster;
@@ -23,21 +22,18 @@ final class Orphans {
   /** So many hosts may be lost for good. When more are silent, the patience for an outage holds. */
   private static final int HOSTS_LOST = 2;
 
-  /** What a store with few cores gives. Each rebuilt subscription needs one. */
-  private static final int FILLS_A_SECOND = 2500;
-
   private final Set<String> ready = new HashSet<>();
 
   /** The matchers that have a replay which does not fit in their heaps. */
   private final Set<String> outgrown = new HashSet<>();
 
-  /** Those with a holder that is starting or only just silent, and those with one that is dead. */
+  /** Those with a holder that is starting, or may be. */
   private final Set<Integer> awaited = new HashSet<>();
 
-  private final Set<Integer> bereft = new HashSet<>();
   private final Set<Integer> inOutage = new HashSet<>();
   private Map<Integer, Long> sinceMillis = new HashMap<>();
   private long lastMillis;
+  private long noneReadyAtMillis = Long.MIN_VALUE / 2;
 
   /** Call it after the {@link Liveness} has seen the same roster. */
   void observe(Plan plan, Roster roster, Liveness liveness, long nowMillis) {
@@ -46,7 +42,6 @@ final class Orphans {
     lastMillis = nowMillis;
     sinceMillis = new HashMap<>();
     awaited.clear();
-    bereft.clear();
     inOutage.clear();
     ready.clear();
     outgrown.clear();
@@ -71,6 +66,11 @@ final class Orphans {
             .filter(name -> !liveness.isUp(name))
             .toList();
     boolean outage = Domain.HOST.of(plan.nodes(down)).size() > HOSTS_LOST;
+    if (plan.withRole(Role.MATCHER).stream().map(Member::name).noneMatch(ready::contains)) {
+      noneReadyAtMillis = nowMillis;
+    }
+    // After a general restart, the first matcher to be ready must not take the others' groups.
+    boolean hasSurvivor = nowMillis - noneReadyAtMillis >= Liveness.STARTING_PATIENCE_MILLIS;
     long oldestPosition = roster.oldestPosition().orElse(0);
     for (Group group : plan.groups().values()) {
       if (states.isLive(group) || mayCome(group, states, oldestPosition)) {
@@ -78,9 +78,9 @@ final class Orphans {
       }
       sinceMillis.put(group.id(), before.getOrDefault(group.id(), nowMillis));
       for (String holder : group.matchers()) {
-        if (liveness.isDead(holder)) {
-          bereft.add(group.id());
-        } else if (!ready.contains(holder)) {
+        boolean isGone =
+            liveness.isDead(holder) || (hasSurvivor && !outage && liveness.wentDown(holder));
+        if (!isGone && !ready.contains(holder)) {
           (outage && down.contains(holder) ? inOutage : awaited).add(group.id());
         }
       }
@@ -100,25 +100,14 @@ final class Orphans {
   }
 
   /**
-   * A holder that is taken for dead may be only frozen, and its copy is of no use once the group
-   * has been rebuilt. So it is given as long as the rebuilding would take, which never costs more
-   * than twice the best choice.
+   * A silent holder may be only frozen. But it may as well be gone, and watched results are rebuilt
+   * sooner than a machine starts, so only a holder that is starting is waited for.
    */
-  Predicate<PlannedGroup> due(List<PlannedGroup> groups) {
-    long fills =
-        groups.stream()
-            .filter(each -> sinceMillis.containsKey(each.id()))
-            .mapToLong(PlannedGroup::size)
-            .sum();
-    long least = GroupStates.SURE_AFTER_MILLIS;
-    long most = Liveness.STARTING_PATIENCE_MILLIS;
-    long rebuilding = Math.clamp(1000 * fills / FILLS_A_SECOND, least, most);
-    return group -> {
-      int id = group.id();
-      long patience = awaited.contains(id) ? most : bereft.contains(id) ? rebuilding : least;
-      return lastMillis - sinceMillis.getOrDefault(id, lastMillis) >= patience
-          && !inOutage.contains(id);
-    };
+  boolean isDue(int group) {
+    long patience =
+        awaited.contains(group) ? Liveness.STARTING_PATIENCE_MILLIS : GroupStates.SURE_AFTER_MILLIS;
+    return lastMillis - sinceMillis.getOrDefault(group, lastMillis) >= patience
+        && !inOutage.contains(group);
   }
 
   /** Whether a holder of such a group can hold the next. */

@@ -1,7 +1,6 @@
 package org.nearwatch.planner;
 
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Domain;
 import org.nearwatch.core.plan.Spread;
@@ -34,9 +33,8 @@ final class Repair {
   }
 
   void run(Orphans orphans) {
-    Predicate<PlannedGroup> isOrphan = orphans.due(layout.groups);
     for (PlannedGroup group : layout.groups) {
-      if (isOrphan.test(group) && layout.hasRoomForSteps()) {
+      if (orphans.isDue(group.id()) && layout.hasRoomForSteps()) {
         rebuild(group, orphans);
       } else if (group.matchers.size() < layout.copies && layout.hasRoomForSteps()) {
         replace(group);

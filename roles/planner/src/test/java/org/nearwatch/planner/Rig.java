@@ -169,6 +169,7 @@ final class Rig {
                   Signal.CPU_SECONDS_TOTAL,
                   cpuSeconds.merge(node.name(), use(node) * ROUND_MILLIS / 1e3, Double::sum))
               .figure(Signal.DISK_FAILING, diskFailing.contains(node.name()) ? 1 : 0)
+              .ready(plan.hasStore())
               .leader(node.name().equals("log0"))
               .position(Math.max(0, now - lagMillis(node.name())))
               .liveGroups(liveGroups(node))

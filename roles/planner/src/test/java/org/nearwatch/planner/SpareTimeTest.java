@@ -8,7 +8,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.plan.Group;
-import org.nearwatch.core.plan.Step;
 
 /** Six machines of four cores, each with a router, and a matcher of two million subscriptions. */
 class SpareTimeTest {
@@ -71,16 +70,5 @@ class SpareTimeTest {
 
     routersUse(0);
     rig.await(240, "its share", () -> rig.load("m5") > 0.7 * rig.meanLoad());
-  }
-
-  @Test
-  void frozenHoldersAreWaitedForIfTheirGroupsWouldTakeLongToRebuild() {
-    List<String> holders =
-        rig.plan.groups().get(rig.plan.lanes().getFirst().groups().getFirst()).matchers();
-    rig.down.addAll(holders);
-    rig.run(18);
-    assertThat(rig.steps(Step.Rebuild.class)).isEmpty();
-
-    rig.await(4, "a rebuild", () -> !rig.steps(Step.Rebuild.class).isEmpty());
   }
 }
