@@ -28,6 +28,7 @@ import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -35,10 +36,10 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Keys;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.gateway.GatewayNode;
-import org.nearwatch.gateway.Keeping;
 import org.nearwatch.gateway.access.Origins;
 import org.nearwatch.gateway.access.Tokens;
 import org.nearwatch.gateway.json.ParserWarmUp;
@@ -64,7 +65,7 @@ public final class HttpFront implements AutoCloseable {
   /** How far a gateway warms up before it listens. */
   enum Warmth {
     NONE,
-    /** Only briefly if the cluster has no plan yet, since no crowd can then be waiting. */
+    /** Only briefly unless another gateway serves meanwhile. See journal/warm-starts.md. */
     BY_NEED,
     FULL
   }
@@ -121,7 +122,7 @@ public final class HttpFront implements AutoCloseable {
         demo,
         Capacity.ofThisProcess(),
         new HandshakeThreads(Math.ceilDiv(LOOPS, 2), threads("http-handshake")),
-        demo != null ? Warmth.NONE : isNew && keys == null ? Warmth.BY_NEED : Warmth.FULL);
+        demo != null ? Warmth.NONE : isNew && keys != null ? Warmth.FULL : Warmth.BY_NEED);
   }
 
   HttpFront(
@@ -168,7 +169,7 @@ public final class HttpFront implements AutoCloseable {
       rehearse(HttpRehearsal.FEW_CONNECTIONS);
     }
     if (warmth == Warmth.FULL
-        || (warmth == Warmth.BY_NEED && node.keeping().store() != Keeping.Store.UNDECIDED)) {
+        || (warmth == Warmth.BY_NEED && isAnyServing(node))) {
       ParserWarmUp.run(ParserWarmUp.BATCHES);
       rehearse(HttpRehearsal.CONNECTIONS);
     }
@@ -176,6 +177,18 @@ public final class HttpFront implements AutoCloseable {
     tokenReader.scheduleWithFixedDelay(this::reloadTokens, 1, 1, SECONDS);
     acceptor.scheduleWithFixedDelay(this::probeLoops, PROBE_MILLIS, PROBE_MILLIS, MILLISECONDS);
     node.loop().execute(() -> node.reportAlso(this::report));
+  }
+
+  /** This one is in no roster as ready yet, unless its last process has only just ended. */
+  private static boolean isAnyServing(GatewayNode node) {
+    return CompletableFuture.supplyAsync(() -> node.view().roster(), node.loop())
+        .join()
+        .sightings()
+        .values()
+        .stream()
+        .anyMatch(
+            each ->
+                each.up() && each.status().node().role() == Role.GATEWAY && each.status().ready());
   }
 
   /** The port that it listens on. */
