@@ -168,8 +168,7 @@ public final class HttpFront implements AutoCloseable {
       ParserWarmUp.run(ParserWarmUp.FEW_BATCHES);
       rehearse(HttpRehearsal.FEW_CONNECTIONS);
     }
-    if (warmth == Warmth.FULL
-        || (warmth == Warmth.BY_NEED && isAnyServing(node))) {
+    if (warmth == Warmth.FULL || (warmth == Warmth.BY_NEED && isAnyServing(node))) {
       ParserWarmUp.run(ParserWarmUp.BATCHES);
       rehearse(HttpRehearsal.CONNECTIONS);
     }
