@@ -16,10 +16,11 @@ Only the last option was built, so the others have arguments and no numbers.
 
 - **The sample comes from the feed**, not from the gateway's own writes, since a gateway may get only subscribes. A glance of 50 ms
   each second reads about a twentieth of the feed, and only while some search alerts.
-- **A search's first hit is free.** At 20 alerts a put among 4 million searches, one ordinary search in 200 hits one of 960 posts by
-  chance. At the limit, most batches would otherwise be refused for one of those.
+- **Only a search that matches a tenth of the posts has a price.** At first all had one, but for their first hit, and that was wrong.
+  Three of four full runs of `bench alerts` failed for 429s: loading the stock at 50,000 posts a second takes the estimate far past the
+  limit for half a minute, as any import would, and ordinary searches with two hits in 960 were then refused.
 - **Store nodes try the whole sample again** for each estimate. A running mean would take half a minute to show new searches.
 
-What it does not stop: searches that are loaded before the posts that they match, very many that each match under one post in 500,
+What it does not stop: searches that are loaded before the posts that they match, very many that each match under a tenth of them,
 and the first quarter of a second of subscribes in a cluster where nothing alerted before. The first is also what a million searches
 for one rare post look like, and that is allowed.

@@ -21,7 +21,7 @@ import org.nearwatch.feed.Write;
 /**
  * Refuses searches whose alerts would take the cluster past {@link Setting#ALERT_OUTPUT_LIMIT}. No
  * alert may be dropped, and all share their readers, so only here can a search that matches
- * everything be kept from delaying the others'. One that matches few posts has no price.
+ * everything be kept from delaying the others'. One that is not broad has no price.
  *
  * <p>As in a {@link RoomGate}, each gateway takes an equal share of what is left, and charges that
  * with its own searches until the store nodes' estimates have them.
@@ -90,7 +90,7 @@ final class AlertOutputGate {
     double share = (limit - estimated) / gateways - charged;
     double output = 0;
     for (byte[] search : searches) {
-      output += sample.outputOf(search);
+      output += sample.outputIfBroad(search);
       if (output > Math.max(0, share)) {
         refusals++;
         return new RoomGate.Refusal(

@@ -28,7 +28,7 @@ class AlertOutputTest {
 
   private final Bazaar bazaar =
       new Bazaar(settings -> settings.with(Setting.ALERT_OUTPUT_LIMIT, ROOM * LAMPS_A_SECOND));
-  private final List<SubscriptionKey> broad = new ArrayList<>();
+  private final List<SubscriptionKey> taken = new ArrayList<>();
   private int lamps;
 
   @Test
@@ -40,16 +40,21 @@ class AlertOutputTest {
     for (int second = 0; second < 40; second++) {
       for (NodeSpec gateway : bazaar.cluster.all(Role.GATEWAY)) {
         for (var key = subscribe(gateway, "lamp"); key != null; key = subscribe(gateway, "lamp")) {
-          assertThat(broad.add(key) && broad.size() < 2 * ROOM).isTrue();
+          assertThat(taken.add(key) && taken.size() < 2 * ROOM).isTrue();
         }
         assertThat(subscribe(gateway, "rug")).isNotNull();
       }
       bazaar.world.runFor(1000);
     }
-    assertThat(broad).hasSizeBetween(ROOM * 3 / 4, ROOM * 5 / 4);
+    assertThat(taken).hasSizeBetween(ROOM * 3 / 4, ROOM * 5 / 4);
+    for (int i = 0; i < ROOM; i++) {
+      SubscriptionKey narrow = subscribe(bazaar.gateway, "brass");
+      assertThat(narrow).as("a search for one post in 25").isNotNull();
+      taken.add(narrow);
+    }
     assertThat(estimate()).isBetween(0.7 * ROOM * LAMPS_A_SECOND, 1.3 * ROOM * LAMPS_A_SECOND);
 
-    bazaar.write(broad.stream().map(key -> new Write(Records.unsubscribe(key), null)).toList());
+    bazaar.write(taken.stream().map(key -> new Write(Records.unsubscribe(key), null)).toList());
     bazaar.world.runFor(12_000);
     assertThat(estimate()).isZero();
     assertThat(subscribe(bazaar.gateway, "lamp")).isNotNull();
@@ -66,7 +71,8 @@ class AlertOutputTest {
 
   private void postLamps() {
     byte[] body = Traffic.bodyWithId("l" + lamps++, new byte[4]);
-    var lamp = new Write(Records.post(0, lamps, "lamp".getBytes(UTF_8), body), null);
+    byte[] words = (lamps % 25 == 0 ? "brass lamp" : "lamp").getBytes(UTF_8);
+    var lamp = new Write(Records.post(0, lamps, words, body), null);
     bazaar.cluster.call(
         bazaar.gateway, node -> assertThat(node.write(List.of(lamp), _ -> {})).isNull());
     bazaar.world.after(1000 / LAMPS_A_SECOND, this::postLamps);

@@ -11,6 +11,9 @@ import org.nearwatch.core.record.Records;
  * that they call for. For one thread at a time.
  */
 public final class OutputSample {
+  /** A search is broad if one post in so many alerts it. A user's own is far narrower. */
+  private static final int BROAD_ONE_IN = 10;
+
   /** It stands for so many posts a second. */
   record Drawn(FedPost fed, double perSecond) {}
 
@@ -33,21 +36,21 @@ public final class OutputSample {
     judged = new Judged[drawn.size()];
   }
 
-  /** Of a subscribe that alerts. Its first hit is left out, since any search may have one. */
-  public double outputOf(byte[] subscribe) {
+  /** Of a subscribe that alerts, if it is broad, and otherwise 0. */
+  public double outputIfBroad(byte[] subscribe) {
     if (drawn.isEmpty()) {
       return 0;
     }
     var search = new AlertSearch(0, subscribe);
     double output = 0;
-    boolean hasHit = false;
+    int hits = 0;
     for (int i = 0; i < rows.length; i++) {
       if (Box.containsCell(search.box, rows[i], columns[i]) && judged(i).alerts(search)) {
-        output += hasHit ? drawn.get(i).perSecond : 0;
-        hasHit = true;
+        output += drawn.get(i).perSecond;
+        hits++;
       }
     }
-    return output;
+    return hits * BROAD_ONE_IN >= rows.length ? output : 0;
   }
 
   /** Of all the searches in an index. It blocks. */

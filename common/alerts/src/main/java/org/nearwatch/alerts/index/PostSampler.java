@@ -21,7 +21,7 @@ public final class PostSampler {
 
   private static final int MEAN_PAUSE_MILLIS = 1000;
 
-  /** Together they make a sample that shows a search which matches one post in a few hundred. */
+  /** Together they have about a thousand posts. */
   private static final int GLANCES = 30;
 
   private static final int POSTS_OF_A_GLANCE = 32;
@@ -33,7 +33,7 @@ public final class PostSampler {
   private final List<Address> logs;
   private final ArrayDeque<Glance> glances = new ArrayDeque<>();
   private @Nullable Glance open;
-  private long dueAtMillis = Long.MIN_VALUE;
+  private boolean isDue;
 
   public PostSampler(Env env, List<Address> logs) {
     this.env = env;
@@ -55,13 +55,19 @@ public final class PostSampler {
       hasChanged = true;
     }
     hasChanged |= glances.removeIf(old -> now - old.beganAtMillis > KEPT_MILLIS);
-    if (open == null && now >= dueAtMillis) {
+    if (open == null && !isDue) {
+      isDue = true;
       // At random, so as not to fall into step with a writer.
-      dueAtMillis = now + env.loop().random().nextInt(2 * MEAN_PAUSE_MILLIS);
-      Collections.rotate(logs, 1);
-      open = new Glance();
+      int pause = glances.isEmpty() ? 0 : env.loop().random().nextInt(2 * MEAN_PAUSE_MILLIS);
+      env.loop().schedule(pause, this::glance);
     }
     return hasChanged;
+  }
+
+  private void glance() {
+    isDue = false;
+    Collections.rotate(logs, 1);
+    open = new Glance();
   }
 
   /** Returns a new one, which the caller may hand to another thread. */

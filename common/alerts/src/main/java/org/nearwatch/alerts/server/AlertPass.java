@@ -20,16 +20,22 @@ import org.nearwatch.feed.FeedReader;
 import org.nearwatch.feed.ReadProtocol;
 
 /**
- * One reading of the feed through a shard's index. It goes on only when a reader has come to its
- * end, and keeps its last frames for readers that are a little behind. The present and the past are
- * read alike.
+ * One reading of the feed through a shard's index. It goes on only while a reader is near its end,
+ * and keeps its last frames for readers that are a little behind. The present and the past are read
+ * alike.
  */
 final class AlertPass implements FeedReader.Listener {
   private static final int TICKS_BYTES = 1 << 20;
-  private static final int FRAMES_BYTES = 2 << 20;
+  private static final int FRAMES_BYTES = 4 << 20;
+
+  /** It works so far ahead of a reader, or each would rest while the other works. */
+  private static final int AHEAD_BYTES = 3 << 19;
+
+  /** A step rests once it has found so much that waits for the steps before. */
+  private static final int FOUND_BYTES = 512 << 10;
 
   /** The most heap that one takes. */
-  static final int BYTES = ReadProtocol.WINDOW_BYTES + TICKS_BYTES + 2 * FRAMES_BYTES;
+  static final int BYTES = ReadProtocol.WINDOW_BYTES + TICKS_BYTES + FRAMES_BYTES + 4 * FOUND_BYTES;
 
   /** So much of the feed is handed to another thread at a time. */
   private static final int STEP_BYTES = 256 << 10;
@@ -37,8 +43,14 @@ final class AlertPass implements FeedReader.Listener {
   /** So many threads may work for one pass, which lets a reader catch up so much faster. */
   private static final int MOST_STEPS = 3;
 
+  /** A thread hands over at so many, even if they are empty, since each may take milliseconds. */
+  private static final int MOST_FRAMES = 8;
+
   /** A frame's objects, and its place in the map. */
   private static final int FRAME_HEAD_BYTES = 128;
+
+  /** {@code offset} counts the bytes that the pass had kept before it. */
+  private record Kept(AlertFrame frame, long offset) {}
 
   final long openedAtMillis;
   long usedAtMillis;
@@ -49,12 +61,12 @@ final class AlertPass implements FeedReader.Listener {
   private final AlertIndex index;
   private final Queue<Step> steps = new ArrayDeque<>();
   private final Queue<Tick> ticks = new ArrayDeque<>();
-  private final NavigableMap<AlertPlace, AlertFrame> frames = new TreeMap<>();
+  private final NavigableMap<AlertPlace, Kept> frames = new TreeMap<>();
   private AlertPlace start;
   private AlertPlace handedOut;
   private long readThrough;
   private int ticksBytes;
-  private int framesBytes;
+  private long keptBytes;
   private boolean hasHeard;
   private boolean isTrimmed;
 
@@ -90,8 +102,17 @@ final class AlertPass implements FeedReader.Listener {
 
   /** The frame that goes on from a place which it covers, or null at its end. */
   @Nullable AlertFrame after(AlertPlace place) {
-    Map.Entry<AlertPlace, AlertFrame> next = frames.higherEntry(place);
-    return next == null ? null : next.getValue();
+    Map.Entry<AlertPlace, Kept> next = frames.higherEntry(place);
+    return next == null ? null : next.getValue().frame();
+  }
+
+  boolean endsNear(AlertPlace place) {
+    return bytesAfter(place) < AHEAD_BYTES;
+  }
+
+  private long bytesAfter(AlertPlace place) {
+    Map.Entry<AlertPlace, Kept> next = frames.higherEntry(place);
+    return next == null ? 0 : keptBytes - next.getValue().offset();
   }
 
   /**
@@ -142,18 +163,30 @@ final class AlertPass implements FeedReader.Listener {
     }
 
     void work() {
-      if (!isWorking && !finder.isDone() && foundBytes < FRAMES_BYTES / (MOST_STEPS + 1)) {
+      if (!isWorking && !finder.isDone() && foundBytes < FOUND_BYTES) {
         isWorking = true;
+        // A live reader gets each frame at once. Otherwise trips to the loop would only cost time.
+        int enough = haste == Loop.Haste.AWAITED ? 0 : FOUND_BYTES - foundBytes;
         loop.compute(
             haste,
-            finder::next,
-            frame -> {
+            () -> find(enough),
+            more -> {
               isWorking = false;
-              found.add(frame);
-              foundBytes += frame.bytes();
+              found.addAll(more);
+              foundBytes += more.stream().mapToInt(AlertFrame::bytes).sum();
               gather();
             });
       }
+    }
+
+    private List<AlertFrame> find(int enoughBytes) {
+      List<AlertFrame> more = new ArrayList<>();
+      int bytes = 0;
+      do {
+        more.add(finder.next());
+        bytes += more.getLast().bytes();
+      } while (bytes < enoughBytes && more.size() < MOST_FRAMES && !finder.isDone());
+      return more;
     }
   }
 
@@ -171,13 +204,11 @@ final class AlertPass implements FeedReader.Listener {
   }
 
   private void keep(AlertFrame frame) {
-    while (framesBytes > FRAMES_BYTES) {
-      AlertFrame first = frames.pollFirstEntry().getValue();
-      framesBytes -= FRAME_HEAD_BYTES + first.bytes();
-      start = first.through();
+    while (bytesAfter(start) > FRAMES_BYTES) {
+      start = frames.pollFirstEntry().getKey();
     }
-    frames.put(frame.through(), frame);
-    framesBytes += FRAME_HEAD_BYTES + frame.bytes();
+    frames.put(frame.through(), new Kept(frame, keptBytes));
+    keptBytes += FRAME_HEAD_BYTES + frame.bytes();
   }
 
   @Override

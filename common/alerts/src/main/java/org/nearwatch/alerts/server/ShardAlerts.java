@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.alerts.index.AlertIndex;
+import org.nearwatch.alerts.protocol.AlertPlace;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
@@ -140,6 +141,20 @@ public final class ShardAlerts {
       }
       return;
     }
+    AlertPass ahead = furthestOver(cursor.place());
+    if (ahead != null && ahead.endsNear(cursor.place())) {
+      ahead.advance(position, lately);
+    }
+  }
+
+  private @Nullable AlertPass furthestOver(AlertPlace place) {
+    AlertPass best = null;
+    for (AlertPass pass : passes) {
+      if (pass.covers(place) && (best == null || BY_END.compare(pass, best) > 0)) {
+        best = pass;
+      }
+    }
+    return best;
   }
 
   /** Null if the cursor wants nothing, or must wait its turn. */
@@ -147,12 +162,7 @@ public final class ShardAlerts {
     if (!cursor.wantsMore()) {
       return null;
     }
-    AlertPass best = null;
-    for (AlertPass pass : passes) {
-      if (pass.covers(cursor.place()) && (best == null || BY_END.compare(pass, best) > 0)) {
-        best = pass;
-      }
-    }
+    AlertPass best = furthestOver(cursor.place());
     if (best != null || !makeRoom()) {
       return best;
     }
