@@ -131,12 +131,12 @@ final class SimLink implements Link {
   }
 
   void checkSilence() {
-    if (peer != null
-        && !peer.closed
-        && peer.owner.isAwake()
-        && !world.network().isCut(remote, owner.address())) {
-      heardAtMillis = world.nowMillis();
-    } else if (owner.isAwake() && world.nowMillis() - heardAtMillis > SILENCE_MILLIS) {
+    if (peer != null && !peer.closed && !world.network().isCut(remote, owner.address())) {
+      // One that has woken only between two looks has sent its pulse all the same.
+      long awakeAt = peer.owner.isAwake() ? world.nowMillis() : peer.owner.wokeAtMillis();
+      heardAtMillis = Math.max(heardAtMillis, awakeAt);
+    }
+    if (owner.isAwake() && world.nowMillis() - heardAtMillis > SILENCE_MILLIS) {
       fail();
     }
   }

@@ -26,6 +26,7 @@ final class SimProcess implements Loop, Network {
   private final Services services = new Services();
   private final Queue<Runnable> held = new ArrayDeque<>();
   private boolean paused;
+  private long wokeAtMillis = Long.MIN_VALUE;
   private boolean ended;
   private long cpuNanos;
   private long suspendedAtNanos;
@@ -41,11 +42,17 @@ final class SimProcess implements Loop, Network {
     return node.address();
   }
 
+  /** When its last pause ended, or the least long. */
+  long wokeAtMillis() {
+    return wokeAtMillis;
+  }
+
   boolean isAwake() {
     return !paused && !ended;
   }
 
   void setPaused(boolean value) {
+    wokeAtMillis = paused && !value ? world.nowMillis() : wokeAtMillis;
     paused = value;
     execute(() -> {});
   }
