@@ -60,3 +60,12 @@ the same bytes in both. The log has no record, checksum or run for those positio
 It is now dropped between steps too. And `MissingHoldersTest` failed in 2 of 12 seeds: with a hole at the very start of the retained feed, a log node found it anew each second, and never trimmed.
 
 **Tests.** `TrimmedHistoryTest`, and `StorageTest.bodiesThatNothingVouchedForStayGone…`.
+
+## A folder in doubt fetched a copy
+
+A matcher that had taken a lost history's ticks from a router was in doubt, and lent nothing past the old run's end. But it knew the new run's name, so it could
+still fetch a copy in the ten seconds before it stopped. At its next start that copy's checksum vouched for the whole folder, lost bodies included.
+An import now waits on the runs that are vouched for, and not on those that are known.
+
+The test had picked two seeds in which the router happened to hold the first lost tick. A change to the routers' timers made it hold all of them, and showed the fault.
+It now always does: without the fix, three of its four seeds fail.

@@ -164,7 +164,7 @@ class TrimmedHistoryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 3})
+  @ValueSource(longs = {1, 2, 3, 4})
   void itLendsNoneOfThoseThoughTheyAreTrimmedBeforeItCanAsk(long seed) {
     BackEnd cluster = meetARouterOfTheLostHistory(seed);
     cluster.cutFromLog("m3");
@@ -181,6 +181,8 @@ class TrimmedHistoryTest {
     BackEnd cluster = withAThirdCopy(seed);
     Images images = new Images(cluster, List.of("r1", "m1", "m2"));
     cutOff(cluster);
+    // So that r2 routes every tick that will be lost, whoever's turn it is.
+    cluster.node("r1").kill();
     IntStream.range(0, 100).forEach(_ -> cluster.history.post());
     rest(cluster);
     cluster.cutFromLog("r2");
