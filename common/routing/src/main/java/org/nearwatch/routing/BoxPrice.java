@@ -15,18 +15,28 @@ public final class BoxPrice {
   /** About 1% of a matcher's core. From 300 matchers it is a third of each router's. */
   private static final int BOXES_A_SECOND = 2_000;
 
+  /** More would not fit into a matcher's {@link NarrowingBudget}. */
+  private static final int MOST_ALLOWANCES = 5;
+
   /** Each second's step. A fall makes many boxes due at once, so the whole range takes 36 s. */
   private static final double STEP = 1.1;
 
-  private final long allowance;
+  private final int matchers;
+  private long allowance;
   private double price = SummarySink.HIGHEST_PRICE;
   private long sent;
   private long sinceMillis;
 
   /** For the boxes of so many matchers together. */
   public BoxPrice(int matchers, long nowMillis) {
+    this.matchers = matchers;
     allowance = (long) matchers * BOXES_A_SECOND;
     sinceMillis = nowMillis;
+  }
+
+  /** With so many {@link RouterSets} a router hears so many times fewer matchers. */
+  public void shareRoutersAmong(int sets) {
+    allowance = (long) matchers * BOXES_A_SECOND * Math.min(sets, MOST_ALLOWANCES);
   }
 
   public void count(int boxes, long nowMillis) {

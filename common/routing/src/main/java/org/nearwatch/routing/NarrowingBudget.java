@@ -15,7 +15,7 @@ final class NarrowingBudget {
   private static final long MOST_SAVED_NANOS = 4_000_000;
 
   private final Loop loop;
-  private final BoxPrice price;
+  final BoxPrice price;
   private long allowanceNanos;
   private long paidAtNanos;
 

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Address;
 
@@ -20,25 +21,30 @@ import org.nearwatch.core.io.Address;
  * Silent and late are judged against the typical router, since among many one is always quick. If
  * most are slow nothing moves, so overload does not feed on itself; and a slow router keeps its
  * turns, so it gives what it can.
+ *
+ * <p>Standbys come after all those in an ask's order, and take turns among themselves.
  */
 final class Pool {
-  /** One tick, which is the finest that a wait needs to be known. */
-  static final long REVIEW_MILLIS = 20;
+  /** About one tick, which is the finest that a wait needs to be known. */
+  static final long REVIEW_MILLIS = 25;
+
+  /** A matcher that takes more ticks at once is behind, and its boxes are late anyway. */
+  private static final int MOST_STRIDE = 4;
 
   /** Longer than a router takes for its largest tick, with a pause of its collector. */
   private static final long PATIENCE_MILLIS = 140;
 
   /**
-   * What is left of a router's longest wait after each review: half after a second. Waits come in
-   * bursts, so among several busy routers one always has none at this moment.
+   * What is left of a router's longest wait after a second. Waits come in bursts, so among several
+   * busy routers one always has none at this moment.
    */
-  private static final double FADING = 0.986;
+  private static final double FADING = 0.5;
 
   /** A router that gets no tick to route is still kept up to date this often. */
   private static final long FLUSH_MILLIS = 200;
 
   /** An ask that all routers keep declining goes round five times a second in the end. */
-  private static final int MOST_RESTING_REVIEWS = 9;
+  private static final int MOST_RESTING_REVIEWS = 7;
 
   /**
    * An ask that is <em>seized</em>, without waiting for its router to give it up, may be delivered
@@ -57,7 +63,20 @@ final class Pool {
   private final Function<Address, RouterLink> dial;
   private final List<RouterLink> links = new ArrayList<>();
   private final Long2ObjectLinkedOpenHashMap<Ask> unanswered = new Long2ObjectLinkedOpenHashMap<>();
+  private final Lead lead = new Lead();
+
+  /** How many of the links take turns. The rest are standbys. */
+  private int turns;
+
+  /** For how long no standby has been needed. Its owner counts that, and this sets it back. */
+  long standbyIdleMillis;
+
   private long dealtAgain;
+
+  /** The newest tick at the last flush, and by how much that last rose. */
+  private long flushedAtTick;
+
+  private long stride = 1;
 
   /** The time that has been saved up for seizures. */
   private long spareMillis = MOST_SPARE_MILLIS;
@@ -69,11 +88,12 @@ final class Pool {
     this.dial = dial;
   }
 
-  /** Changes the routers. Every matcher must give them in the same order. */
-  void use(List<Address> routers) {
+  /** Changes the routers. Every matcher that uses them must give them in the same order. */
+  void use(List<Address> routers, List<Address> standbys) {
     List<RouterLink> former = new ArrayList<>(links);
     links.clear();
-    for (Address router : routers) {
+    turns = routers.size();
+    for (Address router : Stream.concat(routers.stream(), standbys.stream()).toList()) {
       RouterLink known =
           former.stream().filter(link -> link.address.equals(router)).findAny().orElse(null);
       former.remove(known);
@@ -100,7 +120,12 @@ final class Pool {
     return links.stream().anyMatch(link -> link.isHeard(0));
   }
 
-  /** Whether one of these is. */
+  /** Whether any router runs, though it may not hear the feed. */
+  boolean hasSignOfLife() {
+    return links.stream().anyMatch(RouterLink::showsLife);
+  }
+
+  /** Whether one of these is passing on the feed. */
   boolean isServedBy(List<Address> routers) {
     return links.stream().anyMatch(link -> routers.contains(link.address) && isHeard(link));
   }
@@ -170,19 +195,23 @@ final class Pool {
     ask.waitedMillis = 0;
     ask.recalled = false;
     if (link != null) {
-      ask.standsIn =
-          ask.refusals > 0 || !link.equals(links.get(Math.floorMod(ask.tick, links.size())));
+      ask.standsIn = ask.refusals > 0 || !link.equals(links.get(Math.floorMod(ask.tick, turns)));
+      standbyIdleMillis = links.indexOf(link) < turns ? standbyIdleMillis : 0;
       link.ask(ask);
     }
   }
 
   /** The first router in the tick's order that is fit and has not declined the ask. */
   private @Nullable RouterLink first(Ask ask, Predicate<RouterLink> isFit) {
-    int count = links.size();
+    RouterLink link = first(ask, isFit, 0, turns);
+    return link == null ? first(ask, isFit, turns, links.size() - turns) : link;
+  }
+
+  private @Nullable RouterLink first(Ask ask, Predicate<RouterLink> isFit, int from, int count) {
     for (int rank = 0; rank < count; rank++) {
       // One router's ticks have different stand-ins, so its share is spread over all the others.
       long offset = rank == 0 ? 0 : 1 + (ask.tick / count + rank) % (count - 1);
-      RouterLink link = links.get(Math.floorMod(ask.tick + offset, count));
+      RouterLink link = links.get(from + Math.floorMod(ask.tick + offset, count));
       if (isFit.test(link) && !ask.declined.contains(link)) {
         return link;
       }
@@ -191,26 +220,56 @@ final class Pool {
   }
 
   /**
-   * Sends what is due: all that waits for the router of the next tick, since its narrowings count
-   * now, and any ask whose tick is near.
+   * Sends what is due: all that waits for the routers of the next ticks that it can still reach in
+   * time, since their narrowings count now, and any ask whose tick is near. Other asks can wait.
    */
   void flush(int window) {
     long newest = newestTick();
-    RouterLink next = null;
+    boolean hasRisen = newest > flushedAtTick;
+    stride = hasRisen ? Math.min(newest - flushedAtTick, MOST_STRIDE) : stride;
+    flushedAtTick = newest;
     for (Ask ask : unanswered.values()) {
-      if (ask.tick == newest + 1) {
-        next = ask.link;
-        break;
+      RouterLink link = ask.link;
+      if (link != null
+          && ask.tick > newest + lead.least()
+          && ask.tick <= newest + lead.most() + stride) {
+        if (hasRisen && lead.takeTurn()) {
+          link.sound(newest);
+        }
+        if (link.hasMoreThanAsks()) {
+          link.flush();
+        }
       }
     }
     for (RouterLink link : links) {
-      if (link.equals(next) || link.holdsAskThrough(newest + window / 2)) {
+      if (link.holdsAskThrough(newest + window / 2)) {
         link.flush();
       }
     }
   }
 
-  void review() {
+  void echoed(long ticks) {
+    lead.echoed(ticks);
+  }
+
+  /** The {@link Lead}, in ticks. */
+  int lead() {
+    return lead.most();
+  }
+
+  /** Whether a wait or a silence may soon be too long, so that every review counts. */
+  boolean isTense() {
+    long newest = newestTick();
+    for (Ask ask : unanswered.values()) {
+      if (ask.link == null || ask.tick <= newest) {
+        return true;
+      }
+    }
+    return links.stream().anyMatch(RouterLink::isFallingSilent);
+  }
+
+  /** Lets so much time pass. An ask that it finds waiting has done so for one review at least. */
+  void review(long millis) {
     long newest = newestTick();
     // For each router: the longest wait of its live asks, and of its others.
     long[] longest = new long[2 * links.size()];
@@ -229,23 +288,25 @@ final class Pool {
         longest[cell] = Math.max(longest[cell], ask.waitedMillis);
       }
     }
+    double fading = StrictMath.pow(FADING, millis / 1e3);
     for (int cell = 0; cell < longest.length; cell++) {
       double[] usual = links.get(cell / 2).usualWaitMillis;
-      usual[cell % 2] = Math.max((double) longest[cell], FADING * usual[cell % 2]);
+      usual[cell % 2] = Math.max((double) longest[cell], fading * usual[cell % 2]);
     }
     // Replays wait long by design, so their waits count only while the matcher has nothing newer.
     boolean isLive = unanswered.values().stream().anyMatch(ask -> kind(ask, newest) == 0);
     graceMillis = 2 * typicalWait(isLive ? 0 : 1, null);
-    spareMillis = Math.min(spareMillis + REVIEW_MILLIS, MOST_SPARE_MILLIS);
+    spareMillis = Math.min(spareMillis + millis, MOST_SPARE_MILLIS);
     long spare = spareMillis;
     double[] typical = new double[longest.length];
     Arrays.setAll(
         typical,
         cell -> longest[cell] > PATIENCE_MILLIS ? typicalWait(cell % 2, links.get(cell / 2)) : 0);
     unanswered.values().forEach(ask -> moveIfLate(ask, newest, longest, typical, spare));
+    lead.age(millis);
     for (RouterLink link : links) {
-      link.age(REVIEW_MILLIS, graceMillis);
-      link.unflushedMillis += link.hasUnflushed() ? REVIEW_MILLIS : 0;
+      link.age(millis, graceMillis);
+      link.unflushedMillis += link.hasUnflushed() ? millis : 0;
       if (link.unflushedMillis >= FLUSH_MILLIS) {
         link.flush();
       }

@@ -47,6 +47,10 @@ final class Publisher {
     budget = new NarrowingBudget(loop);
   }
 
+  void shareRoutersAmong(int sets) {
+    budget.price.shareRoutersAmong(sets);
+  }
+
   void order(RouterLink link, ClientRoute route, long source, long leastStamp, boolean whole) {
     relieve(link, route);
     orders.add(new Order(link, route, source, leastStamp, whole));

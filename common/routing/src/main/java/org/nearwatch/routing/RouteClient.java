@@ -1,18 +1,14 @@
 package org.nearwatch.routing;
 
-import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.ClusterSpec;
-import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
-import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
-import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.Terms;
@@ -82,9 +78,9 @@ public final class RouteClient {
 
   private final Loop loop;
   private final FormatLevel level;
-  private final List<NodeSpec> listedRouters;
   private final Listener listener;
   private final Pool pool;
+  private final RouterChoice choice;
   private final Window window;
   private final Publisher publisher;
   private final SortedMap<Integer, ClientRoute> routes = new TreeMap<>();
@@ -103,56 +99,30 @@ public final class RouteClient {
   private long recordsReceived;
   private long lagMillis;
   private long steppedAtMillis;
-  private List<NodeSpec> everyRouter;
 
-  /** The plan's routers that are not draining. */
-  private List<NodeSpec> staying = List.of();
+  /** Whether a review has come between the last two of the timer. */
+  private boolean hasReviewedBetween;
 
-  private long stayingSilentMillis;
-
-  public RouteClient(Env env, ClusterSpec cluster, Listener listener) {
+  /** {@code self} is the matcher's name. */
+  public RouteClient(Env env, ClusterSpec cluster, String self, Listener listener) {
     this.listener = listener;
     loop = env.loop();
     level = env.level();
     salt = loop.random().nextLong();
-    listedRouters = cluster.withRole(Role.ROUTER);
     Replies replies = new Replies();
     pool = new Pool(router -> new RouterLink(env, router, replies));
     publisher = new Publisher(loop);
     window = new Window(pool, publisher, listener::isLoading);
-    everyRouter = listedRouters;
-    chooseRouters();
-    loop.every(Pool.REVIEW_MILLIS, this::review);
+    choice = new RouterChoice(pool, cluster, self);
+    publisher.shareRoutersAmong(choice.sets());
+    loop.every(2 * Pool.REVIEW_MILLIS, this::reviewOnTime);
   }
 
-  /** Learns the routers. Those that are draining are used only while no other is heard. */
+  /** Learns the routers, and who else has its groups. */
   public void follow(Plan plan) {
     stepSize.keepBrief(plan.hasStore());
-    List<Member> all = plan.withRole(Role.ROUTER);
-    everyRouter = all.isEmpty() ? listedRouters : all.stream().map(Member::node).toList();
-    staying = all.stream().filter(member -> !member.draining()).map(Member::node).toList();
-    chooseRouters();
-  }
-
-  private void chooseRouters() {
-    use(staying.isEmpty() || stayingSilentMillis >= STALL_MILLIS ? everyRouter : staying);
-  }
-
-  private void reviewRouters() {
-    boolean wasSilent = stayingSilentMillis >= STALL_MILLIS;
-    boolean heard = pool.isServedBy(staying.stream().map(NodeSpec::address).toList());
-    stayingSilentMillis = heard ? 0 : stayingSilentMillis + Pool.REVIEW_MILLIS;
-    if (wasSilent != (stayingSilentMillis >= STALL_MILLIS)) {
-      chooseRouters();
-    }
-  }
-
-  private void use(List<NodeSpec> routers) {
-    pool.use(
-        routers.stream()
-            .sorted(Comparator.comparing(NodeSpec::name))
-            .map(NodeSpec::address)
-            .toList());
+    choice.follow(plan);
+    publisher.shareRoutersAmong(choice.sets());
   }
 
   /**
@@ -198,14 +168,15 @@ public final class RouteClient {
   }
 
   /**
-   * Whether the first router that is up takes the group's summary from this copy. Routers may
-   * differ on that for a while, so no other is asked.
+   * Whether the first router that is up takes the group's summary from this copy, and the group's
+   * sources in other sets of routers are to leave things to it. Routers may differ on that for a
+   * while, so no other is asked.
    */
   public boolean isSource(int group) {
     ClientRoute route = routes.get(group);
     for (RouterLink link : pool.links()) {
       if (link.isOpen()) {
-        return route != null && route.audience.containsKey(link);
+        return route != null && route.audience.containsKey(link) && choice.leads(group);
       }
     }
     return false;
@@ -221,17 +192,32 @@ public final class RouteClient {
     status
         .figure("route_records_total", recordsReceived)
         .figure(Signal.ROUTE_LAG_MILLIS, lagMillis)
+        .figure("route_lead_ticks", pool.lead())
         .figure("ticks_dealt_again_total", pool.dealtAgain())
         .figure("narrowed_boxes_total", publisher.boxesSent());
   }
 
-  private void review() {
-    reviewRouters();
-    pool.review();
+  /** A wake-up costs more than a review, so every second one is left out while all is well. */
+  private void reviewOnTime() {
+    review(hasReviewedBetween ? Pool.REVIEW_MILLIS : 2 * Pool.REVIEW_MILLIS);
+    hasReviewedBetween = false;
+    if (pool.isTense()) {
+      loop.schedule(
+          Pool.REVIEW_MILLIS,
+          () -> {
+            hasReviewedBetween = true;
+            review(Pool.REVIEW_MILLIS);
+          });
+    }
+  }
+
+  private void review(long millis) {
+    choice.review(millis);
+    pool.review(millis);
     long newest = pool.newestTick();
     for (ClientRoute route : routes.values()) {
       boolean current = route.tick != ClientRoute.UNKNOWN && newest >= 0 && route.tick >= newest;
-      route.stalledMillis = current ? 0 : route.stalledMillis + Pool.REVIEW_MILLIS;
+      route.stalledMillis = current ? 0 : route.stalledMillis + millis;
       route.caughtUp = current || (route.caughtUp && route.stalledMillis < STALL_MILLIS);
     }
     if (loop.nowMillis() - steppedAtMillis >= STALL_MILLIS
@@ -442,6 +428,11 @@ public final class RouteClient {
         publisher.order(link, route, source, leastStamp, whole);
         wake();
       }
+    }
+
+    @Override
+    public void onEcho(long ticks) {
+      pool.echoed(ticks);
     }
 
     @Override

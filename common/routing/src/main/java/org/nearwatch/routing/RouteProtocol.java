@@ -7,7 +7,10 @@ import org.nearwatch.core.wire.Format;
  * kind. A matcher's message is any number of requests, and a router's is one reply.
  */
 public final class RouteProtocol {
-  public static final Format SERVICE = new Format("routes", 8);
+  public static final Format SERVICE = new Format("routes", 8).raisedAt(3);
+
+  /** The version from which a router knows SOUND. */
+  static final int SOUNDS = 9;
 
   /** The most ticks that a matcher asks for ahead of a copy. It covers a router's worst turn. */
   public static final int WINDOW_TICKS = 64;
@@ -53,7 +56,9 @@ public final class RouteProtocol {
      * Source, stamp, exactAt, the group's count of terms, terms, boxes: the changes that are worth
      * saying.
      */
-    NARROW
+    NARROW,
+    /** The newest tick that the matcher knows of. The router answers ECHO. */
+    SOUND
   }
 
   /** From the router. */
@@ -79,7 +84,9 @@ public final class RouteProtocol {
     /** The first on a link: a number that differs each time that the router starts. */
     HELLO,
     /** In place of beats: it runs, but does not hear the feed, or is busy taking in summaries. */
-    DEAF
+    DEAF,
+    /** By how many ticks the router's newest was past that of a SOUND. */
+    ECHO
   }
 
   private RouteProtocol() {}

@@ -54,6 +54,8 @@ final class RouterLink implements LinkHandler {
     void onChosen(RouterLink link, boolean whole, int group, long source, long leastStamp);
 
     void onRelieved(RouterLink link, int group);
+
+    void onEcho(long ticks);
   }
 
   final Address address;
@@ -63,6 +65,9 @@ final class RouterLink implements LinkHandler {
 
   /** Counted by the pool's timer, so that the matcher's own stall blames nobody. */
   long silentMillis;
+
+  /** The same for a message of any kind. */
+  private long muteMillis;
 
   /** For how long requests have been waiting to be flushed, counted in the same way. */
   long unflushedMillis;
@@ -116,9 +121,27 @@ final class RouterLink implements LinkHandler {
     return isOpen() && newestTick >= 0 && (double) silentMillis < SILENCE_MILLIS + graceMillis;
   }
 
+  boolean showsLife() {
+    return isOpen() && muteMillis < SILENCE_MILLIS;
+  }
+
+  /** Whether it has missed a beat, and is not yet long gone. */
+  boolean isFallingSilent() {
+    return isOpen() && silentMillis > SILENCE_MILLIS * 3 / 4 && silentMillis < 4 * SILENCE_MILLIS;
+  }
+
+  /** Asks how far the router is past a tick, unless its release is too old to say. */
+  void sound(long tick) {
+    if (isOpen() && link.version() >= RouteProtocol.SOUNDS) {
+      request(Request.SOUND).varint(tick);
+    }
+  }
+
   /** Lets time pass, and dials again if the link has outlived its router's process. */
   void age(long millis, double graceMillis) {
-    silentMillis += millis;
+    // It may have been heard a moment ago.
+    silentMillis += silentMillis == 0 ? Pool.REVIEW_MILLIS : millis;
+    muteMillis += millis;
     if (isOpen() && probe.findsDead(millis, graceMillis)) {
       link.redial();
       forget();
@@ -154,6 +177,10 @@ final class RouterLink implements LinkHandler {
       }
     }
     return false;
+  }
+
+  boolean hasMoreThanAsks() {
+    return out.size() > 0;
   }
 
   boolean hasUnflushed() {
@@ -249,12 +276,14 @@ final class RouterLink implements LinkHandler {
   @Override
   public void onOpen(Link opened) {
     out.clear();
+    muteMillis = 0;
     listener.onOpen(this);
   }
 
   @Override
   public void onMessage(Link from, WireReader in) {
     probe.reset();
+    muteMillis = 0;
     switch (in.oneOf(REPLIES)) {
       case DELIVERY -> {
         TickMessage tickMessage = new TickMessage(in);
@@ -275,6 +304,7 @@ final class RouterLink implements LinkHandler {
       case SUMMARIZE -> listener.onChosen(this, true, in.varint(), in.varlong(), in.varlong());
       case TAKE_OVER -> listener.onChosen(this, false, in.varint(), in.varlong(), in.varlong());
       case RELIEVED -> listener.onRelieved(this, in.varint());
+      case ECHO -> listener.onEcho(in.varlong());
     }
   }
 

@@ -142,7 +142,7 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     maxUnwrittenBytes =
         Math.min(cluster.settings().get(Setting.UNWRITTEN_BYTES), room.heap().unwrittenBytes());
     bodies.limitFilesTo(room.heap().fileBytes());
-    routes = new RouteClient(env, cluster, this);
+    routes = new RouteClient(env, cluster, self, this);
     provenance = storage.provenance();
     store = newStoreClient(STORE_PATIENCE_MILLIS);
     mender = new BodyMender(env, logs, store, self, storage, copies, this::holdsMending);

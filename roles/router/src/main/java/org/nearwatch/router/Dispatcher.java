@@ -148,6 +148,10 @@ final class Dispatcher implements TickFetcher.Listener {
     }
   }
 
+  long ticksPast(long tick) {
+    return Math.max(0, outline.newestTick() - tick);
+  }
+
   boolean isLive(long tick) {
     return outline.newestTick() >= 0 && tick >= outline.newestTick() - RouteProtocol.LIVE_TICKS;
   }

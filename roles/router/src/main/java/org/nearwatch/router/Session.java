@@ -82,6 +82,7 @@ final class Session implements LinkHandler {
         }
         case SUMMARY_END ->
             coverage.sources.complete(this, in.varlong(), position(in), position(in));
+        case SOUND -> send(reply(Reply.ECHO).varint(dispatcher.ticksPast(position(in))));
         case NARROW ->
             coverage.sources.narrow(
                 this, in.varlong(), position(in), position(in), in.varint(), boxes.read(in));

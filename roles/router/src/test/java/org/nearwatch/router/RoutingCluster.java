@@ -66,11 +66,15 @@ final class RoutingCluster {
   }
 
   RoutingCluster(int routerCount, int groups, long ringBytes) {
+    this(routerCount, groups, Settings.DEFAULTS.with(Setting.ROUTER_RING_BYTES, ringBytes));
+  }
+
+  RoutingCluster(int routerCount, int groups, Settings settings) {
     feed = new AwkwardFeed(1, groups);
     routers = IntStream.range(0, routerCount).mapToObj(i -> spec("r" + i, Role.ROUTER)).toList();
     List<NodeSpec> nodes = new ArrayList<>(routers);
     nodes.add(LOG);
-    cluster = new ClusterSpec(nodes, Settings.DEFAULTS.with(Setting.ROUTER_RING_BYTES, ringBytes));
+    cluster = new ClusterSpec(nodes, settings);
     logEnv = node(LOG).boot();
     server = new FeedServer(logEnv, log);
     logEnv.loop().every(50, this::beat);
@@ -241,13 +245,13 @@ final class RoutingCluster {
 
     private Matcher(NodeSpec spec) {
       this.spec = spec;
-      client = new RouteClient(node(spec).boot(), cluster, this);
+      client = new RouteClient(node(spec).boot(), cluster, spec.name(), this);
     }
 
     /** Starts again, with each copy where it stood. */
     void restart() {
       node(spec).kill();
-      client = new RouteClient(node(spec).boot(), cluster, this);
+      client = new RouteClient(node(spec).boot(), cluster, spec.name(), this);
       copies.values().forEach(copy -> copy.engine.stopSummaries());
       copies.keySet().forEach(this::open);
     }

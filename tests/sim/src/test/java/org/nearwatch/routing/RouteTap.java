@@ -60,7 +60,7 @@ public abstract class RouteTap implements SimNetwork.Tap {
           copyNumber(in, out);
           out.i32(in.i32());
         }
-        case CLOSE, CANCEL -> copyNumber(in, out);
+        case CLOSE, CANCEL, SOUND -> copyNumber(in, out);
         case ASK -> copyAsks(in, out);
         case SUMMARY_PHRASE -> out.varint(in.varlong()).bytes(phrase(in.bytes()));
         case SUMMARY_END -> out.varint(in.varlong()).varint(in.varlong()).varint(in.varlong());

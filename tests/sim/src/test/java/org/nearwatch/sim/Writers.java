@@ -248,12 +248,13 @@ final class Writers {
           // writers.
           sent.answered |= dice.oneIn(2);
         }
-        case CONFLICT, EXPIRED -> {
+        case CONFLICT -> {
           WRITES_ARE_STORED_ONCE.require(sent.rival != null, () -> "a conflict with no rival");
           refused(sent);
         }
         case WITHHELD -> throw new AssertionError("a write that is no edit was withheld");
         case FENCED -> throw new AssertionError("a write with no fence was fenced");
+        case EXPIRED -> throw new AssertionError("a write with no expiry had expired");
         case UNKNOWN -> {}
       }
       if (outcome.isInFeed() && sent.chances == 1) {

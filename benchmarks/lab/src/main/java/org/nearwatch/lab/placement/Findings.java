@@ -35,7 +35,7 @@ final class Findings {
     line(
         "%-15s %4d s  busiest %.3f mean %.3f cores, balance %.2f (counted %.2f), fan-out %5.1f,"
             + " most subscriptions %d, groups %d, splits %d, moves %d, in lanes %d, boxes a second"
-            + " %d",
+            + " %d, a router %.2f cores, boxes take %d ms",
         run.strategy.label(),
         now,
         run.busiest(now, Second::cpu),
@@ -48,7 +48,9 @@ final class Findings {
         moment.activity().splits(),
         moment.activity().moves(),
         moment.dealt(),
-        (moment.boxes() - run.at(now - 1).boxes()));
+        (moment.boxes() - run.at(now - 1).boxes()),
+        moment.routerSeconds() - run.at(now - 1).routerSeconds(),
+        moment.boxMillis());
   }
 
   void compare(List<Recording> runs) {

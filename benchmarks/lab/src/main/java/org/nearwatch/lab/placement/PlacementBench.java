@@ -21,6 +21,7 @@ import org.nearwatch.core.plan.Branch;
 import org.nearwatch.lab.placement.SimMatcher.Second;
 import org.nearwatch.placement.cost.CostCause;
 import org.nearwatch.planner.PlannerRules;
+import org.nearwatch.routing.RouterSets;
 import org.nearwatch.workload.Tidewell;
 import org.nearwatch.workload.WorkloadOptions;
 import picocli.CommandLine.Command;
@@ -80,6 +81,12 @@ public final class PlacementBench implements Callable<Integer> {
       names = "--box-millis",
       description = "How long a narrower box takes to reach the routers, if more than a tick.")
   int boxMillis;
+
+  @Option(names = "--routers", description = "Routers; by default one for each 15 matchers.")
+  int routers;
+
+  @Option(names = "--router-sets", description = "As the setting router_sets (${DEFAULT-VALUE}).")
+  int routerSets = 1;
 
   @Option(names = "--threads", description = "Threads that do the work (${DEFAULT-VALUE}).")
   int threads = Math.min(12, Runtime.getRuntime().availableProcessors());
@@ -177,6 +184,8 @@ public final class PlacementBench implements Callable<Integer> {
       WorkloadOptions.require("--warm-up", warmUp, 0, 1e5);
       WorkloadOptions.require("--seconds", seconds, warmUp + Recording.WINDOW_SECONDS, 1e5);
       WorkloadOptions.require("--box-millis", boxMillis, 0, 10_000);
+      WorkloadOptions.require("--routers", routers, 0, 1000);
+      WorkloadOptions.require("--router-sets", routerSets, 0, 64);
       WorkloadOptions.require("--threads", threads, 1, 1024);
       WorkloadOptions.require("--dead-band", deadBand, 0, 10);
       WorkloadOptions.require("--affinity", affinity, 1, 1e3);
@@ -197,11 +206,13 @@ public final class PlacementBench implements Callable<Integer> {
   private Recording run(Strategy strategy, Tidewell tidewell, ForkJoinPool pool, Findings findings)
       throws IOException {
     RecordTraffic traffic = new RecordTraffic(tidewell, sortedLoad);
+    int routerCount = routers > 0 ? routers : SimCluster.routersFor(matchers);
     SimCluster cluster =
         new SimCluster(
             StaticPlacement.matchersRun(strategy, matchers),
             strategy == Strategy.HASH_BROADCAST,
-            boxMillis,
+            new RouterLoad(
+                routerCount, RouterSets.count(routerSets, routerCount, matchers), boxMillis),
             pool,
             -1000L * traffic.loadSeconds());
     Placement placement =

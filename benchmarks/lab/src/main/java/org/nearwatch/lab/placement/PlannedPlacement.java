@@ -76,7 +76,7 @@ final class PlannedPlacement implements Placement {
     for (int i = 0; i < 3; i++) {
       nodes.add(node("log-" + i, Role.LOG));
     }
-    for (int i = 0; i < cluster.routerCount(); i++) {
+    for (int i = 0; i < cluster.routerLoad.routers; i++) {
       nodes.add(node("router-" + i, Role.ROUTER));
     }
     for (SimMatcher matcher : cluster.matchers) {

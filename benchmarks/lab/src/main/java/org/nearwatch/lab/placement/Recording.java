@@ -20,6 +20,7 @@ final class Recording {
    * The second that ends at {@code second}.
    *
    * @param dealt the subscriptions that have gone into lanes so far
+   * @param routerSeconds how long each router has worked so far
    */
   record Moment(
       int second,
@@ -27,6 +28,8 @@ final class Recording {
       long posts,
       long dealt,
       long boxes,
+      double routerSeconds,
+      long boxMillis,
       int groups,
       Activity activity) {}
 

@@ -20,13 +20,13 @@ final class SimCluster {
   /** The default of a real cluster. */
   static final int COPIES = 2;
 
-  static final int MATCHERS_A_ROUTER = 20;
+  static final int MATCHERS_A_ROUTER = 15;
 
   final List<SimMatcher> matchers = new ArrayList<>();
 
   private final ForkJoinPool pool;
   private final boolean broadcast;
-  private final int boxMillis;
+  final RouterLoad routerLoad;
   private final List<SimRouter> routers = new ArrayList<>();
   private final Int2ObjectLinkedOpenHashMap<SimGroup> groups = new Int2ObjectLinkedOpenHashMap<>();
   private final BoxPrice price;
@@ -34,23 +34,25 @@ final class SimCluster {
   private long position;
   private long nowMillis;
 
-  SimCluster(int matcherCount, boolean broadcast, int boxMillis, ForkJoinPool pool, long now) {
-    this.boxMillis = boxMillis;
+  SimCluster(
+      int matcherCount, boolean broadcast, RouterLoad routerLoad, ForkJoinPool pool, long now) {
+    this.routerLoad = routerLoad;
     this.broadcast = broadcast;
     this.pool = pool;
     nowMillis = now;
     price = new BoxPrice(matcherCount, now);
+    price.shareRoutersAmong(routerLoad.sets);
     for (int i = 0; i < matcherCount; i++) {
       matchers.add(new SimMatcher("matcher-%04d".formatted(i), now));
     }
-    for (int i = 0; i < Math.ceilDiv(routerCount(), COPIES); i++) {
+    for (int i = 0; i < Math.ceilDiv(routersFor(matcherCount), COPIES); i++) {
       routers.add(new SimRouter());
     }
   }
 
   /** How many routers a real cluster of this size would have. */
-  int routerCount() {
-    return Math.max(3, Math.ceilDiv(matchers.size(), MATCHERS_A_ROUTER));
+  static int routersFor(int matchers) {
+    return Math.max(3, Math.ceilDiv(matchers, MATCHERS_A_ROUTER));
   }
 
   /** How many narrowings the routers have been sent. */
@@ -92,6 +94,7 @@ final class SimCluster {
 
   void tick(RecordBatch batch, long endMillis) {
     long end = batch.size() == 0 ? position : batch.position(batch.size() - 1);
+    long millis = endMillis - nowMillis;
     nowMillis = endMillis;
     List<SimGroup> all = List.copyOf(groups.values());
     all.forEach(group -> group.picks.clear());
@@ -101,11 +104,16 @@ final class SimCluster {
       Tick tick = tickOf(batch, end);
       inParallel(routers, router -> router.route(tick, batch, endMillis));
     }
-    inParallel(all, group -> group.match(batch, end, price, endMillis + boxMillis));
+    long boxesDue = endMillis + routerLoad.delayMillis();
+    inParallel(all, group -> group.match(batch, end, price, boxesDue));
     int narrowed = all.stream().mapToInt(SimGroup::narrowed).sum();
-    price.count(narrowed, endMillis);
+    price.count((int) (narrowed * routerLoad.sourcesAGroup()), endMillis);
     boxes += narrowed;
     inParallel(matchers, matcher -> matcher.step(batch, end, endMillis));
+    long posts =
+        IntStream.range(0, batch.size()).filter(i -> batch.kind(i) == Records.POST).count();
+    long deliveries = matchers.stream().mapToLong(SimMatcher::lastDeliveries).sum();
+    routerLoad.tick(millis, posts, deliveries, narrowed);
   }
 
   private static Tick tickOf(RecordBatch batch, long end) {

@@ -109,6 +109,11 @@ final class SimMatcher implements CopyStates {
     charge(spent + CpuClock.nanos() - start);
   }
 
+  /** How many records the last tick brought it. */
+  int lastDeliveries() {
+    return decoded.size();
+  }
+
   LoadReport closeSecond() {
     double cpu = nanos.getAndSet(0) / 1e9;
     LoadReport report = meter.close(nowMillis, cpu);

@@ -69,6 +69,8 @@ final class Simulation {
               posts,
               dealt,
               cluster.boxes(),
+              cluster.routerLoad.busySeconds(),
+              cluster.routerLoad.delayMillis(),
               cluster.groupCount(),
               placement.activity()));
       posts = 0;

@@ -127,8 +127,8 @@ public final class Provenance {
   /**
    * Runs a task at once if the folder knows of a run, and else when the log has next been heard. A
    * folder that has slept through a rollback must take in no state of the new history, nor must one
-   * that is in doubt, whose next start would take that state's checksum for proof. Only a
-   * backup fetches with no runs.
+   * that is in doubt, whose next start would take that state's checksum for proof. Only a backup
+   * fetches with no runs.
    */
   public void awaitNews(long run, Runnable task) {
     if (runs.equals(Runs.NONE) || vouched().endOf(run) >= 0) {
