@@ -14,6 +14,7 @@ abstract sealed class Blocks permits Arena, Slab {
   private int[] freeBlocks = {};
 
   private long usedUnits;
+  private long freeUnits;
 
   @SuppressWarnings("unused") // Written so that the compiler keeps the loads.
   float warmed;
@@ -51,6 +52,7 @@ abstract sealed class Blocks permits Arena, Slab {
     }
     int block = freeBlocks[units];
     freeBlocks[units] = get(block);
+    freeUnits -= units;
     return block;
   }
 
@@ -64,6 +66,7 @@ abstract sealed class Blocks permits Arena, Slab {
     }
     set(block, freeBlocks[units]);
     freeBlocks[units] = block;
+    freeUnits += units;
   }
 
   /** All the heap that this holds. */
@@ -74,6 +77,11 @@ abstract sealed class Blocks permits Arena, Slab {
   /** The part of it that lies in live blocks. */
   final long usedBytes() {
     return 4 * usedUnits;
+  }
+
+  /** The part that lies in freed blocks. */
+  final long freedBytes() {
+    return 4 * freeUnits;
   }
 
   static int units(int bytes) {

@@ -185,6 +185,7 @@ public final class Engine {
    */
   private void applyChanges(RecordBatch batch, Picks picks, int from, int to) {
     boolean departures = false;
+    long moves = judge.sleeps + judge.wakes;
     for (int i = from, warmed = from; i < to; i++) {
       int pick = picks.change(i);
       if (i == warmed) {
@@ -204,7 +205,8 @@ public final class Engine {
         default -> {}
       }
     }
-    if (departures && store.isWasteful()) {
+    if ((departures && store.isWasteful())
+        || (judge.sleeps + judge.wakes > moves && store.hasOverslept())) {
       compact();
     }
   }
@@ -772,7 +774,8 @@ public final class Engine {
 
   /** The heap that the subscriptions, results and index hold, spare room included. */
   public long bytes() {
-    return store.bytes() + fates.bytes() + judge.reaches.wants.bytes();
+    long toSleep = judge.usage.isLazy() && hasSpares() ? Math.max(0, store.roomToSleep()) : 0;
+    return store.bytes() + toSleep + fates.bytes() + judge.reaches.wants.bytes();
   }
 
   /** How many {@link #referencedPositions} there would be if every list were full. */

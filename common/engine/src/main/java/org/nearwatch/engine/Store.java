@@ -47,6 +47,19 @@ final class Store {
     return subscriptions.byPosition.size();
   }
 
+  /**
+   * A sleep or a wake moves a record to a block of another size, and no gateway admits that. So the
+   * blocks that they leave behind get only this much more room, which is kept for them. It may be
+   * negative.
+   */
+  long roomToSleep() {
+    return subscriptions.arena.usedBytes() / 8 - subscriptions.arena.freedBytes();
+  }
+
+  boolean hasOverslept() {
+    return roomToSleep() < -SPARE_BYTES;
+  }
+
   long bytes() {
     return subscriptions.arena.reservedBytes()
         + index.slab.reservedBytes()

@@ -2,8 +2,10 @@ package org.nearwatch.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.record.Roll;
 import org.nearwatch.core.record.Terms;
@@ -40,6 +42,21 @@ class SleepsTest {
 
     hand.fill(subscription, wake(), nearer, 5);
     assertThat(hand.result(subscription)).containsExactly(nearer);
+  }
+
+  /** Gateways admit subscribes by the room that is left while those are awake. */
+  @Test
+  void trapFallingAsleepTakesLittleMoreHeapThanWasCounted() {
+    hand.engine.setLazy(true);
+    long[] all =
+        LongStream.generate(() -> hand.play(Hand.search("bicycle"))).limit(20_000).toArray();
+    long awake = hand.engine.bytes();
+
+    for (int from = 0; from < all.length; from += 500) {
+      hand.play(Roll.sleep(0, 0, Arrays.copyOfRange(all, from, from + 500)).toRecord());
+      assertThat(hand.engine.bytes()).isLessThan(awake * 5 / 4);
+    }
+    assertThat(hand.engine.sleepers()).isEqualTo(all.length);
   }
 
   @Test

@@ -36,13 +36,15 @@ final class Needs {
   /** The most urgent first. */
   enum Urgency {
     SHORT_AND_WATCHED,
+    /** Also once it has been woken or rebuilt, until its fill. */
     ASLEEP_AND_WATCHED,
     SHORT,
     WATCHED,
     ROUTINE;
 
     static Urgency of(Want want) {
-      if (want.isAsleep() && want.isWatched()) {
+      boolean isWoken = want.isDormant() && want.widen() != want.subscription();
+      if ((want.isAsleep() || isWoken) && want.isWatched()) {
         return ASLEEP_AND_WATCHED;
       } else if (want.isShort()) {
         return want.isWatched() ? SHORT_AND_WATCHED : SHORT;

@@ -1,0 +1,61 @@
+package org.nearwatch.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.Setting;
+import org.nearwatch.delivery.Watching;
+
+/** Far more sleepers are watched at once than a slow store can serve. */
+class MassWakeTest {
+  private static final int SLEEPERS = 6000;
+
+  /** So far apart that no two share a question. */
+  private static final int APART_E7 = 140_000;
+
+  private static final int STORE_MILLIS = 400;
+
+  private final Bazaar bazaar = new Bazaar(settings -> settings.with(Setting.AWAKE_SECONDS, 20));
+
+  @Test
+  void aResultThatIsAwakeWaitsForNoneOfThem() {
+    bazaar.write(Bazaar.each(1, 4, Bazaar::lamp));
+    Subscription awake = bazaar.subscribe(/* existing= */ true);
+    CheckedStream own = watch(List.of(awake));
+    List<Subscription> crowd =
+        bazaar
+            .write(Bazaar.each(1, SLEEPERS, i -> Bazaar.search(i * APART_E7, /* existing= */ true)))
+            .stream()
+            .map(bazaar.feed::subscription)
+            .toList();
+    bazaar.world.runFor(15_000);
+    assertThat(crowd).allMatch(each -> each.naps.beganBetween(0, bazaar.feed.end()));
+    bazaar.delay(Role.STORE, Role.MATCHER, STORE_MILLIS);
+
+    CheckedStream many = watch(crowd);
+    bazaar.world.runFor(13 * STORE_MILLIS / 2);
+    bazaar.write(Bazaar.each(1, 2, Bazaar::withdrawal));
+    long end = bazaar.feed.end();
+    long began = bazaar.world.nowMillis();
+    bazaar.await("its fill", () -> awake.wasFilledBetween(end, bazaar.feed.end()));
+
+    assertThat(bazaar.world.nowMillis() - began).isLessThan(STORE_MILLIS + 200);
+    assertThat(many.matchesSent()).isBetween(1, SLEEPERS - 1);
+    bazaar.await("all results", () -> Math.min(own.progress(), many.progress()) >= end);
+  }
+
+  private CheckedStream watch(List<Subscription> subscriptions) {
+    var sink =
+        new CheckedStream(
+            bazaar.feed, new Trace(bazaar.world), subscriptions, /* delta= */ true, 0);
+    var keys = subscriptions.stream().map(each -> each.key).toList();
+    bazaar.cluster.watch(
+        bazaar.gateway,
+        new Watching(keys, bazaar.feed.end(), 0, /* delta= */ true, 50),
+        sink,
+        _ -> {});
+    return sink;
+  }
+}
