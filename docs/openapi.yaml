@@ -270,6 +270,71 @@ paths:
         "404": { $ref: "#/components/responses/NotFound" }
         "431": { $ref: "#/components/responses/LongHeaders" }
         default: { $ref: "#/components/responses/Other" }
+  /v1/subscriptions/{id}/explain:
+    get:
+      operationId: explain
+      summary: Say why a live post is or is not a match
+      security: [{ subscribe: [] }, { operate: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/Id" }
+        - { name: post, in: query, required: true, description: The post's id., schema: { type: string } }
+      responses:
+        "200":
+          description: As of its position.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Explanation" } } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/NoCredential" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "409": { $ref: "#/components/responses/Conflict" }
+        "410": { $ref: "#/components/responses/Gone" }
+        "429": { $ref: "#/components/responses/Busy" }
+        "431": { $ref: "#/components/responses/LongHeaders" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+        default: { $ref: "#/components/responses/Other" }
+  /v1/tokens:
+    post:
+      operationId: sharedToken
+      summary: Get one read token for several subscriptions
+      security: [{ subscribe: [] }, { operate: [] }]
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/TokenRequest" } } }
+      responses:
+        "200":
+          description: The token.
+          content: { application/json: { schema: { $ref: "#/components/schemas/ReadToken" } } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/NoCredential" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "408": { $ref: "#/components/responses/Stalled" }
+        "409": { $ref: "#/components/responses/Conflict" }
+        "415": { $ref: "#/components/responses/UnknownCoding" }
+        "429": { $ref: "#/components/responses/Busy" }
+        "431": { $ref: "#/components/responses/LongHeaders" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+        default: { $ref: "#/components/responses/Other" }
+  /v1/events:
+    get:
+      operationId: sharedEvents
+      summary: Watch all the subscriptions of a read token from /v1/tokens
+      security: [{ subscribe: [] }, { read: [] }, { operate: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/MinPosition" }
+        - { $ref: "#/components/parameters/Run" }
+        - { $ref: "#/components/parameters/ProgressMs" }
+        - { $ref: "#/components/parameters/LastEventId" }
+        - { $ref: "#/components/parameters/LastEventIdInQuery" }
+      responses:
+        "200":
+          description: Events as for one subscription.
+          content: { text/event-stream: { schema: { type: string } } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/NoCredential" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "431": { $ref: "#/components/responses/LongHeaders" }
+        default: { $ref: "#/components/responses/Other" }
   /v1/subscriptions/{id}/token:
     post:
       operationId: readToken
@@ -1235,6 +1300,24 @@ components:
         detail:
           type: string
           description: With `lost`, it says that the id may have been unsubscribed before the loss.
+    Explanation:
+      type: object
+      required: [id, position, matches, failed, distance_m]
+      additionalProperties: false
+      properties:
+        id: { type: string }
+        position: { $ref: "#/components/schemas/Position" }
+        matches: { type: boolean }
+        failed: { type: array, items: { type: string }, description: "Any of keywords, all, none, where.NAME, area, within_m and since." }
+        distance_m: { type: number, minimum: 0 }
+        rank: { type: [integer, "null"], minimum: 0, description: "Of a match: its place in the result, or null if k nearer ones keep it out." }
+    TokenRequest:
+      type: object
+      required: [subscriptions]
+      additionalProperties: false
+      properties:
+        subscriptions: { type: array, minItems: 1, maxItems: 50, items: { type: string } }
+        ttl_s: { type: [integer, "null"], minimum: 1, maximum: 604800, description: The default is 3600. }
     ReadToken:
       type: object
       required: [token, expires_at]

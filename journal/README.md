@@ -738,3 +738,4 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [reading-sleepers](reading-sleepers.md): A matcher reads a sleeper from the store's past, and asks how far to wake one.
 - [alert-speed](alert-speed.md): What made alerts and forward faster, and what is left.
 - [warm-starts](warm-starts.md): The AOT cache and compiler options against a cold machine, a gateway that need not warm up, and rebuilding at once.
+- [explain-and-shared-tokens](explain-and-shared-tokens.md): Why a token holds its ids, and how explain finds one position.

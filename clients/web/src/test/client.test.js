@@ -261,6 +261,28 @@ test("a read token watches through the URL, and resumes", async (t) => {
   assert.match(requests[2].url, /\/v1\/subscriptions\/s\/events\?token=r&progress_ms=1000&min_position=6$/);
 });
 
+test("one read token watches several ids on one stream, and each end is heard once", async (t) => {
+  const result = (id, position) => event("result", { id, position, matches: [match(position)] });
+  const ended = (id, position) => event("end", { id, position, reason: "unsubscribed" });
+  const { client, requests } = await scripted(t, [
+    closing(result("sa", 5), result("other", 5), ended("sb", 6)),
+    hanging(ended("sb", 6), result("sa", 7), ended("sa", 8)),
+  ]);
+  const heard = [];
+  const listener = { onResult: ({ id }) => heard.push(id), onEnd: (id) => heard.push(`end ${id}`) };
+  await client.watch(["sa", "sb"], listener, { readToken: "r2.1.sa.sb.other.mac" }).done;
+  assert.deepEqual(heard, ["sa", "end sb", "sa", "end sa"]);
+  assert.match(requests[1].url, /\/v1\/events\?token=r2\.1\.sa\.sb\.other\.mac&progress_ms=1000&min_position=6$/);
+  await assert.rejects(client.watch(["sa", "sc"], {}, { readToken: "r2.1.sa.sb.mac" }).done, { status: 403 });
+});
+
+test("explain asks about a post by its encoded id", async (t) => {
+  const told = { id: "s", position: 3, matches: false, failed: ["area"], distance_m: 1.5 };
+  const { client, requests } = await scripted(t, [answer(200, told)]);
+  assert.deepEqual(await client.explain("s", "a/b&c"), told);
+  assert.match(requests[0].url, /\/v1\/subscriptions\/s\/explain\?post=a%2Fb%26c$/);
+});
+
 test("a watch fails when it is refused, or when its listener throws", async (t) => {
   const { client, requests } = await scripted(t, [answer(401, { detail: "no token" }), hanging(delta(1, [], []))]);
   await assert.rejects(hear(client, "s"), { status: 401, message: "no token" });

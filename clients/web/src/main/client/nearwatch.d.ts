@@ -461,6 +461,19 @@ export declare class Nearwatch {
      */
     read(id: string): Promise<Result & Subscribed>;
     /**
+     * Why a live post is or is not a match for a subscription. The cluster needs a store.
+     * @param {string} id
+     * @param {string} postId
+     * @returns {Promise<{position: number, matches: boolean, failed: string[], distance_m: number, rank?: number | null}>}
+     */
+    explain(id: string, postId: string): Promise<{
+        position: number;
+        matches: boolean;
+        failed: string[];
+        distance_m: number;
+        rank?: number | null;
+    }>;
+    /**
      * One page of the subscriptions, oldest first. The cluster needs a store.
      * @param {object} [query]
      * @param {string} [query.owner] If left out, everyone's, which needs the operator's token. It may not be given
@@ -492,7 +505,7 @@ export declare class Nearwatch {
      * @param {Listener} listener
      * @param {object} [options]
      * @param {number} [options.progressMs] The pace of `onProgress`: a second.
-     * @param {ReadToken} [options.readToken] For one id, in place of the client's token.
+     * @param {ReadToken} [options.readToken] For just these ids, in place of the client's token.
      * @param {Known} [options.known] A result that has not changed since is not heard again.
      * @returns {Watch}
      */

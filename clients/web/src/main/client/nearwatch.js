@@ -241,6 +241,16 @@ export class Nearwatch {
   }
 
   /**
+   * Why a live post is or is not a match for a subscription. The cluster needs a store.
+   * @param {string} id
+   * @param {string} postId
+   * @returns {Promise<{position: number, matches: boolean, failed: string[], distance_m: number, rank?: number | null}>}
+   */
+  async explain(id, postId) {
+    return JSON.parse(await this.#lookUp("/v1/subscriptions/", id, `/explain?post=${encodeURIComponent(postId)}`));
+  }
+
+  /**
    * A proxy that tidies paths leaves a query alone.
    * @param {string} id
    */
@@ -252,9 +262,9 @@ export class Nearwatch {
    * @param {string} folder
    * @param {string} id
    */
-  #lookUp(folder, id) {
+  #lookUp(folder, id, rest = "") {
     const isOwn = (/** @type {any} */ answer) => answer?.id === String(id) && typeof answer.position === "number";
-    return this.#gateways.call("GET", folder + encodeURIComponent(id), isOwn);
+    return this.#gateways.call("GET", folder + encodeURIComponent(id) + rest, isOwn);
   }
 
   /**
@@ -295,14 +305,14 @@ export class Nearwatch {
    * @param {Listener} listener
    * @param {object} [options]
    * @param {number} [options.progressMs] The pace of `onProgress`: a second.
-   * @param {ReadToken} [options.readToken] For one id, in place of the client's token.
+   * @param {ReadToken} [options.readToken] For just these ids, in place of the client's token.
    * @param {Known} [options.known] A result that has not changed since is not heard again.
    * @returns {Watch}
    */
   watch(ids, listener, { progressMs = 1000, readToken, known = { position: 0 } } = {}) {
     const live = new Set(typeof ids === "string" ? [ids] : ids);
-    if (readToken !== undefined && live.size !== 1) {
-      throw new TypeError(`a read token is for one subscription, got ${live.size}`);
+    if (readToken !== undefined && (live.size < 1 || live.size > 50)) {
+      throw new TypeError(`a read token is for 1 to 50 subscriptions, got ${live.size}`);
     }
     if (!(Number.isSafeInteger(known.position) && known.position >= 0)) {
       throw new TypeError(`known.position must be a position, got ${known.position}`);

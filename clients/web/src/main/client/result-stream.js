@@ -40,6 +40,8 @@ export class ResultStream {
   #pulse;
   /** @type {string | undefined} */
   #token;
+  /** A read token must then be one for several. */
+  #isShared;
   /** The last connection was refused for its token. */
   #hasExpired = false;
   #upload = new Upload();
@@ -60,6 +62,7 @@ export class ResultStream {
   constructor(gateways, live, listener, options) {
     this.gateways = gateways;
     this.live = live;
+    this.#isShared = live.size > 1;
     this.listener = listener;
     this.options = options;
     this.#pulse = new Pulse(options.silenceMs + Math.max(0, options.progressMs - 1000));
@@ -233,6 +236,11 @@ export class ResultStream {
     const query = new URLSearchParams({ token, progress_ms: String(progressMs) });
     if (minPosition) query.set("min_position", String(minPosition));
     if (this.#run) query.set("run", this.#run);
+    if (this.#isShared) {
+      const lacking = [...this.live].find((id) => !token.includes(id));
+      if (lacking !== undefined) throw new NearwatchError(403, `the read token is not for ${lacking}`);
+      return this.gateways.send(gateway, `/v1/events?${query}`, { signal });
+    }
     const [id] = this.live;
     return this.gateways.send(gateway, `/v1/subscriptions/${encodeURIComponent(id)}/events?${query}`, { signal });
   }
@@ -273,6 +281,8 @@ export class ResultStream {
       this.#run = event.run;
       this.#patience = new Patience(Infinity);
       if (this.#pulse.progressed(position)) yield () => this.listener.onProgress?.(position, event.run);
+    } else if (name !== "results" && this.#isShared && this.#token !== undefined && !this.live.has(id)) {
+      // A token's stream has all of its ids, even those that have ended or were not asked for.
     } else if (name === "end") {
       this.live.delete(id);
       this.#latest.delete(id);

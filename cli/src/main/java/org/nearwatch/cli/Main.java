@@ -22,6 +22,7 @@ import org.nearwatch.cli.cluster.NodeCommand;
 import org.nearwatch.cli.cluster.RecoverCommand;
 import org.nearwatch.cli.cluster.RestoreCommand;
 import org.nearwatch.cli.cluster.UpCommand;
+import org.nearwatch.cli.user.ExplainCommand;
 import org.nearwatch.cli.user.ForwardCommand;
 import org.nearwatch.cli.user.GiveUpCommand;
 import org.nearwatch.cli.user.OperatorCommand;
@@ -66,6 +67,7 @@ public final class Main {
           ForwardCommand.class,
           WithdrawCommand.class,
           SubscriptionsCommand.class,
+          ExplainCommand.class,
           UnsubscribeCommand.class,
           StatusCommand.class,
           OperatorCommand.Drain.class,

@@ -177,6 +177,12 @@ public final class Nearwatch implements AutoCloseable {
     return Json.answer(lookUp("/v1/subscriptions/", id, ""), Result.class);
   }
 
+  /** Why a live post is or is not a match for a subscription. The cluster needs a store. */
+  public Explanation explain(String id, String postId) throws InterruptedException {
+    return Json.answer(
+        lookUp("/v1/subscriptions/", id, "/explain?post=" + encoded(postId)), Explanation.class);
+  }
+
   /** A proxy that tidies paths leaves a query alone. */
   private String lookUpPost(String id, String query) throws InterruptedException {
     return UNTIDY_PATH.matcher(id).lookingAt()

@@ -30,7 +30,14 @@ public record Keeping(Store store, int level) {
    */
   public void requireSearches(String asked) {
     requireStore(asked);
-    if (level < Records.SEARCH_LEVEL) {
+    requireSearchLevel(asked);
+  }
+
+  /** The same, for what needs no store. */
+  public void requireSearchLevel(String asked) {
+    if (store == Store.UNDECIDED) {
+      requireStore(asked);
+    } else if (level < Records.SEARCH_LEVEL) {
       String detail =
           asked
               + " needs format level "

@@ -26,13 +26,22 @@ public final class SpelledWords {
     runs.add(new ArrayList<>(fields.subList(from, fields.size())));
   }
 
-  /** A subscribe with the spellings of these runs too, if it lacks any. */
-  public static Optional<byte[]> grown(byte[] subscribe, List<byte[]> runs) {
+  static SpelledWords of(byte[] subscribe) {
     SubscribeFacts facts = SubscribeFacts.of(subscribe, 0);
     byte[] own =
         Arrays.copyOfRange(
             subscribe, Records.wordsFrom(subscribe, 0), Records.wordsTo(subscribe, 0));
-    var words = new SpelledWords(own, facts.keywords(), facts.all());
+    return new SpelledWords(own, facts.keywords(), facts.all());
+  }
+
+  /** A spelling has a character for each of its bytes. */
+  List<List<String>> runs() {
+    return runs;
+  }
+
+  /** A subscribe with the spellings of these runs too, if it lacks any. */
+  public static Optional<byte[]> grown(byte[] subscribe, List<byte[]> runs) {
+    SpelledWords words = of(subscribe);
     boolean gained = false;
     for (int run = 0; run < runs.size(); run++) {
       gained |= words.add(run, runs.get(run));

@@ -1,5 +1,6 @@
 package org.nearwatch.core.record;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.geo.Area;
@@ -225,6 +226,19 @@ public final class Where {
       holds = holds || Value.same(filter, at, end, attributes, value);
     }
     return holds ? at : FAILS;
+  }
+
+  /** The name of each condition that a post fails, with null for the area. */
+  static List<@Nullable String> failedBy(byte[] filter, byte[] post) {
+    List<@Nullable String> names = new ArrayList<>();
+    for (var in = new WireReader(filter); in.hasMore(); ) {
+      int at = in.offset();
+      boolean isArea = checkCondition(in) == AREA;
+      if (!passes(filter, at, in.offset(), post, 0)) {
+        names.add(isArea ? null : new WireReader(filter, at, in.offset() - at).string());
+      }
+    }
+    return names;
   }
 
   /** The bounds of a filter's area, if it has one. */

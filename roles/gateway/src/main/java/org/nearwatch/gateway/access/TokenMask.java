@@ -19,7 +19,7 @@ final class TokenMask {
 
   /** A read token, even one that is cut short, and whatever is labelled as a token. */
   private static final Pattern EVIDENT =
-      Pattern.compile("r1\\.\\d+\\.[\\w-]+|(?<=(?i:token)(=|%3D))[^\"\\s]+");
+      Pattern.compile("r1\\.\\d+\\.[\\w-]+|r2\\.\\d+\\.[\\w.-]+|(?<=(?i:token)(=|%3D))[^\"\\s]+");
 
   /** A word that was cut short may end in most of a token, so little of it is shown. */
   private static final Pattern CUT_WORD =

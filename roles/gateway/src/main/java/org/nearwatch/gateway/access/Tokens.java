@@ -27,16 +27,21 @@ public final class Tokens {
    * Bearer tokens are looked up by digest, so the time that a look-up takes says nothing about
    * them. A read token is "r1.EXPIRY.MAC", where the MAC covers the subscription's id and the
    * expiry, and is keyed by the bearer token that asked for it. So it needs no storage, is good on
-   * every gateway, and dies when its issuer is rotated out.
+   * every gateway, and dies when its issuer is rotated out. One for several subscriptions is
+   * "r2.EXPIRY.ID.ID.MAC", and so says what to watch.
    */
 
   /** A read token cannot be revoked by itself, so it must expire. */
   public static final long LONGEST_READ_SECONDS = 7 * 24 * 3600;
 
+  /** It covers a visit to a page, and a token that leaks is soon worthless. */
+  public static final long USUAL_READ_SECONDS = 3600;
+
   /** How far the gateway that issued a read token may be ahead of this one. */
   private static final long CLOCKS_APART_SECONDS = 3600;
 
   private static final String READ_VERSION = "r1";
+  private static final String SHARED_VERSION = "r2";
 
   /** Over 128 bits, and a multiple of three, which base64 spells without padding. */
   private static final int MAC_BYTES = 18;
@@ -49,7 +54,7 @@ public final class Tokens {
   private static final String BEARER = "Bearer ";
   private static final Caller ANYONE = new Caller(Caller.NO_TOKEN, Long.MAX_VALUE);
 
-  /** A token for one subscription. */
+  /** A token for one subscription, or for several. */
   public record ReadToken(String token, long expiresAtSeconds) {}
 
   /** Empty without keys. */
@@ -128,17 +133,23 @@ public final class Tokens {
         .toList();
   }
 
-  /** The caller behind a read token that was shown for a subscription. */
+  /**
+   * The caller behind a read token that was shown for a subscription, or with "" for all of its
+   * own.
+   */
   public Caller reader(String token, String id) {
     if (files.isEmpty()) {
       return ANYONE;
     }
     String[] parts = token.split("\\.", 3);
-    if (parts.length == 3 && parts[1].matches("\\d{1,12}")) {
+    List<String> ids = idsIn(token);
+    boolean isForIt = ids.isEmpty() || id.isEmpty() || ids.contains(id);
+    if (isForIt && parts.length == 3 && parts[1].matches("\\d{1,12}")) {
       long expiry = Long.parseLong(parts[1]);
       for (String issuer : issuers()) {
         var caller = new Caller(issuer, expiry);
-        if (MessageDigest.isEqual(sign(issuer, id, expiry).getBytes(UTF_8), token.getBytes(UTF_8))
+        String due = ids.isEmpty() ? sign(issuer, id, expiry) : sign(issuer, ids, expiry);
+        if (MessageDigest.isEqual(due.getBytes(UTF_8), token.getBytes(UTF_8))
             && secondsLeft(caller) > 0
             && secondsLeft(caller) <= LONGEST_READ_SECONDS + CLOCKS_APART_SECONDS) {
           return caller;
@@ -146,6 +157,14 @@ public final class Tokens {
       }
     }
     throw new Problem(401, NOT_FOR_READING);
+  }
+
+  /** Those that a token for several subscriptions names, whether it is good or not; else none. */
+  public static List<String> idsIn(String token) {
+    List<String> parts = List.of(token.split("\\.", -1));
+    return parts.size() > 3 && parts.getFirst().equals(SHARED_VERSION)
+        ? parts.subList(2, parts.size() - 1).stream().distinct().toList()
+        : List.of();
   }
 
   private List<String> issuers() {
@@ -157,6 +176,12 @@ public final class Tokens {
   public ReadToken issue(Caller issuer, String id, long seconds) {
     long expiry = clock.instant().getEpochSecond() + seconds;
     return new ReadToken(sign(issuer.issuer(), id, expiry), expiry);
+  }
+
+  /** The ids must be this cluster's, which have no dots, and must not repeat. */
+  public ReadToken issue(Caller issuer, List<String> ids, long seconds) {
+    long expiry = clock.instant().getEpochSecond() + seconds;
+    return new ReadToken(sign(issuer.issuer(), ids, expiry), expiry);
   }
 
   /** How long a caller's token lasts, rounded up. */
@@ -204,11 +229,18 @@ public final class Tokens {
   }
 
   private static String sign(String issuer, String id, long expiry) {
-    String head = READ_VERSION + "." + expiry + ".";
+    return withMac(issuer, READ_VERSION + "." + expiry + ".", id);
+  }
+
+  private static String sign(String issuer, List<String> ids, long expiry) {
+    return withMac(issuer, SHARED_VERSION + "." + expiry + "." + String.join(".", ids) + ".", "");
+  }
+
+  private static String withMac(String issuer, String head, String unshown) {
     try {
       Mac mac = Mac.getInstance("HmacSHA256");
       mac.init(new SecretKeySpec(issuer.getBytes(UTF_8), "HmacSHA256"));
-      byte[] signature = Arrays.copyOf(mac.doFinal((head + id).getBytes(UTF_8)), MAC_BYTES);
+      byte[] signature = Arrays.copyOf(mac.doFinal((head + unshown).getBytes(UTF_8)), MAC_BYTES);
       return head + Base64.getUrlEncoder().encodeToString(signature);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("this JDK lacks HMAC", e);

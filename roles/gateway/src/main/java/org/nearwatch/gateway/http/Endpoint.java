@@ -28,6 +28,10 @@ enum Endpoint {
       READ),
   WATCH("POST /v1/watch?lastEventId&progress_ms&upload&piece&pieces", Right.SUBSCRIBE),
   READ_TOKEN("POST /v1/subscriptions/{id}/token?ttl_s", Right.SUBSCRIBE),
+  SHARED_TOKEN("POST /v1/tokens", Right.SUBSCRIBE),
+  SHARED_EVENTS(
+      "GET /v1/events?min_position&lastEventId&run&progress_ms&token", Right.SUBSCRIBE, READ),
+  EXPLAIN("GET /v1/subscriptions/{id}/explain?post", Right.SUBSCRIBE),
   CHANGES("GET /v1/changes?after&part&every_ms&lastEventId&run", Right.CHANGES),
   ALERTS("GET /v1/alerts?after&part&lastEventId&run", Right.CHANGES),
   FEED("GET /v1/feed?after&limit&run", OPERATE),
@@ -72,7 +76,7 @@ enum Endpoint {
   /** A body of a {@code GET} is only ignored, since that can neither lose nor store anything. */
   boolean refusesBody() {
     return switch (this) {
-      case POST, PUT_POST, SUBSCRIBE, BATCH, CLAIM, WATCH -> false;
+      case POST, PUT_POST, SUBSCRIBE, BATCH, CLAIM, WATCH, SHARED_TOKEN -> false;
       default -> !method.equals("GET");
     };
   }
@@ -82,6 +86,7 @@ enum Endpoint {
     return switch (this) {
       case POST, PUT_POST, WITHDRAW, SUBSCRIBE, UNSUBSCRIBE, BATCH -> true;
       case SOURCE, CLAIM, LIVE_POST, RESULT, EVENTS, WATCH, CHANGES, ALERTS, FEED -> true;
+      case SHARED_EVENTS, EXPLAIN -> true;
       default -> false;
     };
   }

@@ -287,6 +287,7 @@ final class Exchange {
   /** Whether an EventSource may be reading. Other programs that follow all changes get statuses. */
   boolean isForEventSource() {
     return endpoint == Endpoint.EVENTS
+        || endpoint == Endpoint.SHARED_EVENTS
         || ((endpoint == Endpoint.CHANGES || endpoint == Endpoint.ALERTS)
             && (request.headers().contains("accept", "text/event-stream", /* ignoreCase= */ true)
                 || request.headers().contains("last-event-id")));

@@ -2,6 +2,7 @@ package org.nearwatch.gateway.http;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ import org.nearwatch.gateway.json.JsonOut;
 import org.nearwatch.gateway.json.Limits;
 import org.nearwatch.gateway.json.RecordJson;
 import org.nearwatch.gateway.json.Results;
+import org.nearwatch.gateway.json.TokenRequest;
 import org.nearwatch.gateway.json.WatchRequest;
 import org.nearwatch.gateway.json.WriteParser;
 import org.nearwatch.storage.Listing;
@@ -37,8 +39,8 @@ final class ReadCalls {
   /** A larger value is surely a mistake. */
   private static final int SLOWEST_PROGRESS_MILLIS = 3_600_000;
 
-  /** It covers a visit to a page, and a token that leaks is soon worthless. */
-  private static final int READ_TOKEN_SECONDS = 3600;
+  /** Many times what its ids take. */
+  private static final int TOKEN_REQUEST_BYTES = 16 << 10;
 
   /**
    * A watch this long has 170 ids. It takes about 0.5 ms to parse and unseal, and hundreds may come
@@ -88,13 +90,33 @@ final class ReadCalls {
     Consumer<@Nullable Stored> answer =
         post -> {
           if (post == null) {
-            exchange.fail(new Problem(404, "no post with id \"" + id + "\" is live"));
+            exchange.fail(notLive(id));
           } else {
             byte[] json = RecordJson.post(post);
             exchange.answerIfRoom(Exchange.JSON, json.length, () -> json);
           }
         };
     exchange.onNode(() -> shared.node().livePost(stored, minPosition, answer, exchange::fail));
+  }
+
+  static Problem notLive(String id) {
+    return new Problem(404, "no post with id \"" + id + "\" is live");
+  }
+
+  void explain(Exchange exchange, String id, Query query) {
+    String post = query.text("post");
+    if (post == null) {
+      throw Problem.invalid("post", "the id of a live post", "none");
+    }
+    shared.node().keeping().requireStore("explaining a match");
+    exchange.judge(
+        _ -> {
+          SubscriptionKey key = open(id);
+          if (key.equals(Seal.LOST)) {
+            throw lost(id, "in a history that the log lacks");
+          }
+          exchange.onNode(new ExplainCall(shared.node(), exchange, id, key, post)::start);
+        });
   }
 
   /** A cursor is the position of the last subscribe that was listed. */
@@ -117,13 +139,27 @@ final class ReadCalls {
   }
 
   void events(Exchange exchange, Caller caller, String id, Query query) {
+    events(exchange, caller, List.of(id), query, () -> open(id));
+  }
+
+  /** As in a watch, an id that is unknown only gets its end. */
+  void sharedEvents(Exchange exchange, Caller caller, Query query) {
+    List<String> ids = Tokens.idsIn(Objects.requireNonNullElse(query.text("token"), ""));
+    if (ids.isEmpty()) {
+      throw Problem.invalid("token must be one from POST /v1/tokens");
+    }
+    events(exchange, caller, ids, query, () -> {});
+  }
+
+  private void events(
+      Exchange exchange, Caller caller, List<String> ids, Query query, Runnable checkIds) {
     int progressMillis = progressMillis(query, EVENTS_PROGRESS_MILLIS);
     long minPosition = Math.max(minPosition(query), lastEventId(exchange, query));
     var resume = new Resume(minPosition, 0, query.text("run"));
-    var request = new WatchRequest(List.of(id), minPosition, false);
+    var request = new WatchRequest(ids, minPosition, false);
     exchange.judge(
         asked -> {
-          open(id);
+          checkIds.run();
           HistoryGuard.Start start = shared.node().history().start(resume, asked);
           start(exchange, caller, new Events(request, shared.node().seal()), start, progressMillis);
         });
@@ -197,13 +233,32 @@ final class ReadCalls {
   }
 
   void readToken(Exchange exchange, Caller caller, String id, Query query) {
-    long seconds = query.number("ttl_s", 1, Tokens.LONGEST_READ_SECONDS, READ_TOKEN_SECONDS);
-    exchange.judge(_ -> issue(exchange, caller, id, seconds));
+    long seconds = query.number("ttl_s", 1, Tokens.LONGEST_READ_SECONDS, Tokens.USUAL_READ_SECONDS);
+    exchange.judge(
+        _ -> {
+          open(id);
+          hand(exchange, shared.tokens().issue(caller, id, seconds));
+        });
   }
 
-  private void issue(Exchange exchange, Caller caller, String id, long seconds) {
-    open(id);
-    Tokens.ReadToken issued = shared.tokens().issue(caller, id, seconds);
+  /** A gateway of an earlier release would refuse such a token. */
+  void sharedToken(Exchange exchange, Caller caller) {
+    exchange.readBody(
+        TOKEN_REQUEST_BYTES,
+        got -> Problem.invalid("the body with the subscriptions", "at most 16 KiB", got),
+        Body.whole(
+            body -> {
+              TokenRequest request = TokenRequest.parse(body.array(), body.size());
+              shared.node().keeping().requireSearchLevel("a token for several subscriptions");
+              exchange.judge(
+                  _ -> {
+                    request.ids().forEach(this::open);
+                    hand(exchange, shared.tokens().issue(caller, request.ids(), request.seconds()));
+                  });
+            }));
+  }
+
+  private static void hand(Exchange exchange, Tokens.ReadToken issued) {
     JsonOut out = new JsonOut().raw("{\"token\":").string(issued.token());
     out.raw(",\"expires_at\":").string(Instant.ofEpochSecond(issued.expiresAtSeconds()).toString());
     exchange.answer(200, Exchange.JSON, out.raw("}\n").toBytes());
@@ -238,18 +293,23 @@ final class ReadCalls {
   }
 
   private void answer(Exchange exchange, String id, SubscriptionKey key, ReadOutcome outcome) {
-    switch (outcome) {
-      case ReadOutcome.Found found -> {
-        results.read(scratch.clear(), id, key, found);
-        exchange.answerIfRoom(Exchange.JSON, scratch.size(), scratch::toBytes);
-      }
-      case ReadOutcome.Gone(long position) ->
-          exchange.fail(
-              new Problem(410, "id \"" + id + "\" was unsubscribed by position " + position));
-      case ReadOutcome.Lost(long position) ->
-          exchange.fail(lost(id, "at position " + position + " or in a later loss"));
-      case ReadOutcome.Unavailable(String reason) -> exchange.fail(Problem.unavailable(reason));
+    if (outcome instanceof ReadOutcome.Found found) {
+      results.read(scratch.clear(), id, key, found);
+      exchange.answerIfRoom(Exchange.JSON, scratch.size(), scratch::toBytes);
+    } else {
+      exchange.fail(problemOf(id, outcome));
     }
+  }
+
+  static Problem problemOf(String id, ReadOutcome outcome) {
+    return switch (outcome) {
+      case ReadOutcome.Found _ -> throw new IllegalArgumentException("it was found");
+      case ReadOutcome.Gone(long position) ->
+          new Problem(410, "id \"" + id + "\" was unsubscribed by position " + position);
+      case ReadOutcome.Lost(long position) ->
+          lost(id, "at position " + position + " or in a later loss");
+      case ReadOutcome.Unavailable(String reason) -> Problem.unavailable(reason);
+    };
   }
 
   private static Problem lost(String id, String how) {

@@ -178,6 +178,9 @@ final class RequestDispatcher {
       case BATCH -> writes.batch(exchange);
       case RESULT -> reads.result(exchange, variable, query);
       case EVENTS -> reads.events(exchange, caller, variable, query);
+      case SHARED_EVENTS -> reads.sharedEvents(exchange, caller, query);
+      case SHARED_TOKEN -> reads.sharedToken(exchange, caller);
+      case EXPLAIN -> reads.explain(exchange, variable, query);
       case WATCH -> reads.watch(exchange, caller, query);
       case READ_TOKEN -> reads.readToken(exchange, caller, variable, query);
       case SOURCE -> sources.look(exchange, variable);

@@ -129,6 +129,36 @@ class SecurityTest {
   }
 
   @Test
+  void aTokenForSeveralShowsJustThoseAndIsNeverEchoed() throws Exception {
+    cluster.raiseLevel();
+    String second = client.subscribe("bike", 1, bearer("subscribe"));
+    String other = client.subscribe("bike", 1, bearer("subscribe"));
+    String body = "{\"subscriptions\":[\"%s\",\"%s\"]}".formatted(id, second);
+    await(
+        "the level",
+        () -> client.call("POST", "/v1/tokens", body, bearer("subscribe")).status() == 200);
+    String token =
+        client.call("POST", "/v1/tokens", body, bearer("subscribe")).json().get("token").asText();
+
+    try (var stream = client.stream("GET", "/v1/events?token=" + token, "")) {
+      assertThat(List.of(stream.next("result"), stream.next("result")))
+          .map(result -> result.get("id").asText())
+          .containsExactlyInAnyOrder(id, second);
+    }
+    client.get("/v1/subscriptions/" + second + "?token=" + token).expect(200);
+    client.get("/v1/subscriptions/" + other + "?token=" + token).expect(401);
+    client.get("/v1/subscriptions/" + id + "/explain?post=p&token=" + token).expect(401);
+    for (String altered : List.of(token.replace(second, other), token.replace(second + ".", ""))) {
+      client.get("/v1/events?token=" + altered).expect(401);
+    }
+    assertThat(client.get("/v1/" + token).expect(404).body()).doesNotContain(id);
+    for (String bad : List.of("{}", body.replace("]", "],\"ttl_s\":0"))) {
+      client.call("POST", "/v1/tokens", bad, bearer("subscribe")).expect(400);
+    }
+    client.call("POST", "/v1/tokens", body.replace(id, "s.s"), bearer("subscribe")).expect(404);
+  }
+
+  @Test
   void aSubscribeTokenCannotListAnOwnersSubscriptions() {
     assertThat(client.get("/v1/subscriptions?owner=1001", bearer("subscribe")).expect(403).body())
         .contains("needs a token to list");
