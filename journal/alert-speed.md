@@ -20,6 +20,17 @@ and rounds differed by a fifth, so the second and third rows are hardly told apa
   One index for all of a node's shards would share the upper levels, but
   a node mostly serves one shard.
 
+## At full size
+
+[The manual](../docs/performance.md#alerts) has the first runs, which were made before these changes. They met the aims for cores (8 of 10) and for the
+post that alerts a million (1.4 s of 2). They missed a p99 of 150 ms with 370, one of 300 ms with 332, and catching up at four times with 2.6. In the first,
+finding took 1.82 cores, and rendering took 0.51 of the one thread that also writes the stream and parses a share of the puts.
+
+A pass went on only once a reader had come to its end, so its three threads rested while the gateway drained what they had found, and the other way round.
+Worked out, that is 13 ms and 23 ms in turn for 2,100 posts, or 2.3 times the live rate, which is near what was seen. A pass now works up to 1.5 MiB ahead,
+and one that is behind hands over several frames at a time. That was not timed at full size. If the p99 stays high, the next thing to try is a thread of
+its own for a busy stream, or more parts.
+
 ## `forward`
 
 "Five seconds for 100,000 events" was mostly the JVM: over half was the compiler, and each further event took 20 µs. These are
