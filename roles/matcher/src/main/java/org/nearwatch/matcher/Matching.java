@@ -199,6 +199,7 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
       bedtime = new Bedtime(env, cluster, plan, this::running, routes::isSource, changes::isRead);
       refills.begin(running());
     }
+    refills.follow(plan);
     if (bedtime != null) {
       bedtime.follow(plan);
     }

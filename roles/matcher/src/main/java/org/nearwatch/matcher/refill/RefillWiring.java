@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
+import org.nearwatch.core.plan.Plan;
 import org.nearwatch.feed.FeedWriter;
 import org.nearwatch.matcher.copy.Copy;
 import org.nearwatch.matcher.disk.BodyStore;
@@ -62,6 +63,12 @@ public final class RefillWiring {
   public void begin(List<Copy> running) {
     refiller = new Refiller(env.loop(), new FeedWriter(env, logs), store);
     running.forEach(this::add);
+  }
+
+  public void follow(Plan plan) {
+    if (refiller != null) {
+      refiller.follow(plan, env.level());
+    }
   }
 
   public void add(Copy copy) {

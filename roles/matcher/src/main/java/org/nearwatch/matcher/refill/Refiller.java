@@ -11,7 +11,9 @@ import java.util.function.Function;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.record.Widen;
+import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.engine.Want;
 import org.nearwatch.feed.FeedWriter;
@@ -84,6 +86,7 @@ public final class Refiller {
   /** Those that wanted anything at the last review, in the order of their next turns. */
   private final List<Needs> wanting = new ArrayList<>();
 
+  private final StandingSurveys standingSurveys = new StandingSurveys();
   private int turn;
   private String obstacle = "";
   private long widens;
@@ -102,12 +105,22 @@ public final class Refiller {
             () -> (long) awaited.passedOver.size() + urgent.passedOver.size(), loop.nowMillis());
   }
 
+  /** Until the newest level is finalized, its rewording is still to come. */
+  void follow(Plan plan, FormatLevel level) {
+    if (plan.level() == level.newest() && !plan.oldSpellings()) {
+      standingSurveys.allowAfter(plan.position());
+    } else {
+      standingSurveys.forbid();
+    }
+  }
+
   public void add(int group, Engine engine, Standing standing) {
     remove(group);
     byGroup.put(group, new Needs(group, engine, standing));
   }
 
   public void remove(int group) {
+    standingSurveys.forget();
     Needs needs = byGroup.remove(group);
     if (needs != null) {
       wanting.remove(needs);
@@ -118,6 +131,7 @@ public final class Refiller {
   /** Call it after each step, and often while the feed rests. */
   public void review() {
     wanting.clear();
+    standingSurveys.review(loop.nowMillis());
     long refillMillis = refillTime.millis(loop.nowMillis());
     for (Needs needs : byGroup.values()) {
       if (needs.review(loop.nowMillis(), refillMillis)) {
@@ -249,7 +263,8 @@ public final class Refiller {
     }
 
     private Round gather() {
-      Round round = new Round();
+      standingSurveys.review(loop.nowMillis());
+      Round round = new Round(standingSurveys);
       Collections.rotate(wanting, ++turn);
       for (Urgency urgency : urgencies) {
         for (Needs needs : wanting) {
@@ -302,7 +317,9 @@ public final class Refiller {
           refillTime.onStep(beganMillis, loop.nowMillis());
           restUntilMillis = isPaced ? 2 * loop.nowMillis() - beganMillis : restUntilMillis;
           List<Optional<List<StoredMatch>>> answers = each.apply(answer);
-          round.shareOut(answers).forEach((needs, answered) -> fill(needs, answered, position));
+          round
+              .shareOut(answers, position)
+              .forEach((needs, answered) -> fill(needs, answered, round.readAt(position)));
           passedOver.addAll(round.passedOver(answers));
           advance();
           askCostly();
@@ -374,6 +391,7 @@ public final class Refiller {
 
   /** The engine of a copy that has stopped may be another thread's by now. */
   private void fail(Needs needs, List<Want> wants, String cause) {
+    standingSurveys.forget();
     if (isRunning(needs)) {
       obstacle = cause;
       failures += wants.size();

@@ -64,6 +64,12 @@ final class Round {
   private int size;
   private int terms;
   private long lastWiden;
+  private final StandingSurveys standing;
+  private final Map<Survey.Subject, Survey> standingBySubject = new HashMap<>();
+
+  Round(StandingSurveys standing) {
+    this.standing = standing;
+  }
 
   void add(Needs needs, Want want) {
     size++;
@@ -84,7 +90,9 @@ final class Round {
     } else {
       question.shared.join(want);
     }
-    if (isApart) {
+    if (isApart
+        || (!StandingSurveys.isNewcomer(want)
+            && question.surveys.stream().anyMatch(Survey::stands))) {
       question.surveys.clear();
     }
     asking.add(new Asking(needs, want, question));
@@ -94,8 +102,13 @@ final class Round {
   /** Says whether each of its keywords has some. */
   private boolean findNeighbours(Asked question, Want want) {
     boolean hasAll = true;
-    for (Survey.Subject subject : Survey.Subject.of(want)) {
-      Survey survey = bySubject.computeIfAbsent(subject, Survey::new);
+    List<Survey.Subject> subjects = Survey.Subject.of(want);
+    boolean stands = StandingSurveys.isNewcomer(want) && standing.admit(want, subjects);
+    for (Survey.Subject subject : subjects) {
+      Survey survey =
+          stands
+              ? standingBySubject.computeIfAbsent(subject, standing::next)
+              : bySubject.computeIfAbsent(subject, Survey::new);
       question.surveys.add(survey);
       surveyBytes -= survey.answerBytes();
       hasAll &= !survey.join(question.shared);
@@ -151,7 +164,9 @@ final class Round {
     Map<Asked, Round> rounds = new LinkedHashMap<>();
     for (Asking each : asking) {
       if (isPassedOver(each, answers) && !each.want().isAsleep()) {
-        rounds.computeIfAbsent(each.question(), _ -> new Round()).add(each.needs(), each.want());
+        rounds
+            .computeIfAbsent(each.question(), _ -> new Round(new StandingSurveys()))
+            .add(each.needs(), each.want());
       }
     }
     return rounds.values();
@@ -180,9 +195,14 @@ final class Round {
         .anyMatch(each -> isRunning.test(each.needs()) && each.needs().stands(each.want()));
   }
 
-  Map<Needs, Answered> shareOut(List<Optional<List<StoredMatch>>> answers) {
+  /** Once the answers are shared out: the earliest position at which any of them was read. */
+  long readAt(long position) {
+    return surveys.stream().mapToLong(Survey::readAt).reduce(position, Math::min);
+  }
+
+  Map<Needs, Answered> shareOut(List<Optional<List<StoredMatch>>> answers, long position) {
     var last = answers.listIterator(answers.size() - surveys.size());
-    surveys.forEach(survey -> survey.take(last.next()));
+    surveys.forEach(survey -> survey.take(last.next(), position));
     Map<Needs, Answered> byGroup = new LinkedHashMap<>();
     for (Asking each : asking) {
       Want want = each.want();

@@ -22,10 +22,13 @@ import org.nearwatch.storage.StoredMatch;
  */
 final class Survey {
   /** The smallest survey costs the store about as much as half so many questions. */
-  private static final int CROWD = 16;
+  static final int CROWD = 16;
 
   private static final int POSTS_A_MEMBER = 16;
   private static final int MOST_POSTS = 512;
+
+  /** For bringing a standing one up to date. If more have come, its circle shrinks. */
+  private static final int NEW_POSTS = 32;
 
   /** Each is a survey, with all its spellings. One more member can make them all worth asking. */
   private static final int MOST_KEYWORDS = 16;
@@ -61,7 +64,26 @@ final class Survey {
     }
   }
 
+  /** Keeps a standing survey for later rounds. */
+  interface Keeper {
+    void onAsked();
+
+    void onAnswered(Survey survey);
+  }
+
   private final String keyword;
+  private final @Nullable Keeper keeper;
+
+  /** The standing survey that this one brings up to date, until it has. */
+  private @Nullable Survey base;
+
+  private byte[] subscribe = {};
+
+  /** Its posts were live at the first of these or later, and it lacks none through the second. */
+  private long readAt = Long.MAX_VALUE;
+
+  private long through;
+
   private final List<SharedQuestion> members = new ArrayList<>(1);
   private boolean needsAttributes;
   private double[] middle = {};
@@ -73,7 +95,23 @@ final class Survey {
   private double[] vectors = {};
 
   Survey(Subject subject) {
+    this(subject, null, null);
+  }
+
+  Survey(Subject subject, @Nullable Survey base, @Nullable Keeper keeper) {
     keyword = subject.keyword();
+    this.base = base;
+    this.keeper = keeper;
+    needsAttributes = keeper != null;
+  }
+
+  boolean stands() {
+    return keeper != null;
+  }
+
+  /** The log must strike out the posts that have left after this position. */
+  long readAt() {
+    return readAt;
   }
 
   /** Says whether it is the first. */
@@ -83,31 +121,51 @@ final class Survey {
   }
 
   boolean isWorthAsking() {
-    return members.size() >= CROWD;
+    return stands() || members.size() >= CROWD;
   }
 
   /** The most heap that its answer will take. */
   int answerBytes() {
-    return isWorthAsking() ? count() * (needsAttributes ? ATTRIBUTED_POST_BYTES : POST_BYTES) : 0;
+    return isWorthAsking() && !members.isEmpty()
+        ? count() * (needsAttributes ? ATTRIBUTED_POST_BYTES : POST_BYTES)
+        : 0;
   }
 
   private int count() {
-    return Math.min(MOST_POSTS, POSTS_A_MEMBER * members.size());
+    if (base != null) {
+      return NEW_POSTS;
+    }
+    return stands() ? MOST_POSTS : Math.min(MOST_POSTS, POSTS_A_MEMBER * members.size());
   }
 
   Question question() {
+    if (base != null) {
+      subscribe = base.subscribe;
+      middle = base.middle;
+      radius = base.radius;
+      return questionAfter(base.through);
+    }
     List<Question> all = members.stream().map(SharedQuestion::question).toList();
     int latE7 = mean(all, each -> Records.latE7(each.subscribe(), 0));
     int lonE7 = mean(all, each -> Records.lonE7(each.subscribe(), 0));
     byte[] words = keyword.getBytes(StandardCharsets.ISO_8859_1);
-    byte[] subscribe = Records.subscribe(latE7, lonE7, 1, words, new byte[0]);
+    subscribe = Records.subscribe(latE7, lonE7, 1, words, new byte[0]);
     middle = pin(subscribe);
+    if (keeper != null) {
+      keeper.onAsked();
+      radius = Double.POSITIVE_INFINITY;
+      return questionAfter(0);
+    }
     long after = Long.MAX_VALUE;
     for (Question each : all) {
       double offset = Math.sqrt(rank(pin(each.subscribe()), middle, 0));
       radius = Math.max(radius, offset + Math.sqrt(each.reach().rank()) + 2 * MARGIN);
       after = Math.min(after, each.after());
     }
+    return questionAfter(after);
+  }
+
+  private Question questionAfter(long after) {
     return new Question(
         subscribe,
         after,
@@ -117,11 +175,50 @@ final class Survey {
   }
 
   /** It is empty if the question was too costly. */
-  void take(Optional<List<StoredMatch>> answer) {
+  void take(Optional<List<StoredMatch>> answer, long position) {
+    readAt = position;
+    through = position;
     posts = answer.orElse(List.of());
     if (answer.isEmpty() || posts.size() == count()) {
       radius = answer.isEmpty() ? 0 : Math.sqrt(posts.getLast().rank());
     }
+    if (base != null) {
+      buildOn(base);
+    } else {
+      placePosts();
+    }
+    base = null;
+    members.clear();
+    if (keeper != null && answer.isPresent()) {
+      keeper.onAnswered(this);
+    }
+  }
+
+  /** A shard that was ahead of the others has given some of the new posts before. */
+  private void buildOn(Survey old) {
+    readAt = Math.min(readAt, old.readAt);
+    through = Math.max(through, old.through);
+    if (posts.isEmpty()) {
+      posts = old.posts;
+      vectors = old.vectors;
+      return;
+    }
+    List<StoredMatch> all = new ArrayList<>(old.posts);
+    for (StoredMatch post : posts) {
+      int found = Collections.binarySearch(all, post);
+      if (found < 0) {
+        all.add(-found - 1, post);
+      }
+    }
+    if (all.size() > MOST_POSTS) {
+      all.subList(MOST_POSTS, all.size()).clear();
+      radius = Math.min(radius, Math.sqrt(all.getLast().rank()));
+    }
+    posts = all;
+    placePosts();
+  }
+
+  private void placePosts() {
     vectors = new double[3 * posts.size()];
     for (int i = 0; i < posts.size(); i++) {
       Sphere.unitVector(posts.get(i).latE7(), posts.get(i).lonE7(), vectors, 3 * i);

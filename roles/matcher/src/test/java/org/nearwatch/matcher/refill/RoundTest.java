@@ -56,7 +56,7 @@ class RoundTest {
     Needs needs = new Needs(0, new Engine(), new Source(1, true, true, true));
     byte[] subscribe = Records.subscribe(0, 0, 1, "lamp".getBytes(UTF_8), new byte[0]);
     double far = Double.POSITIVE_INFINITY;
-    Round round = new Round();
+    Round round = new Round(new StandingSurveys());
     for (long position : List.of(10L, 20L, 40L)) {
       round.add(
           needs,
@@ -69,7 +69,7 @@ class RoundTest {
     List<StoredMatch> answer =
         List.of(reworded, new StoredMatch(0.2, 30, 0, 0, 0), new StoredMatch(0.3, 45, 0, 0, 0));
 
-    assertThat(round.shareOut(List.of(Optional.of(answer))).get(needs).wakes())
+    assertThat(round.shareOut(List.of(Optional.of(answer)), 0).get(needs).wakes())
         .map(Round.Wake::rank)
         .containsExactly(0.2, 0.3, far);
   }
@@ -86,7 +86,7 @@ class RoundTest {
     int spellings = (int) lines.lines().count();
     byte[] cheap = new Where().between("price", null, new Value("5")).toBytes();
     double far = Double.POSITIVE_INFINITY;
-    Round round = new Round();
+    Round round = new Round(new StandingSurveys());
     for (int i = 0; !round.isFull(); i++) {
       byte[] where = filters && i % crowd == 1 ? cheap : new byte[0];
       var facts = new SubscribeFacts(4, false, far, spellings, new int[0], new byte[0], where);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,80 @@ import org.nearwatch.storage.StoredMatch;
 class SurveyTest {
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<byte[]> posts = new ArrayList<>();
+  private final BitSet removed = new BitSet();
+
+  /** Whether every third post is as if it were reworded. */
+  private boolean rewords = true;
+
+  @Test
+  void noSurveyStandsForANewcomerFromATimeWhenPostsMayBeReworded() {
+    StandingSurveys standing = new StandingSurveys();
+    Want want = newcomer(want(1));
+    List<Survey.Subject> subjects = Survey.Subject.of(want);
+    for (int asker = 0; asker < 2 * Survey.CROWD; asker++) {
+      assertThat(standing.admit(want, subjects)).isFalse();
+    }
+
+    standing.allowAfter(want.widen());
+    assertThat(standing.admit(want, subjects)).isFalse();
+    standing.allowAfter(want.widen() - 1);
+    assertThat(Stream.generate(() -> standing.admit(want, subjects)).limit(Survey.CROWD))
+        .contains(true);
+  }
+
+  @Test
+  void aStandingSurveyLacksNoLivePostAndNamesNoneThatTheLogWouldNotStrikeOut() {
+    int served = 0;
+    int struck = 0;
+    rewords = false;
+    for (int trial = 0; trial < 12; trial++) {
+      int step = 1 << random.nextInt(11);
+      posts.clear();
+      removed.clear();
+      Stream.generate(() -> post(step)).limit(1 + random.nextInt(2000)).forEach(posts::add);
+      Map<Long, Integer> removedAt = new HashMap<>();
+      StandingSurveys standing = new StandingSurveys();
+      standing.allowAfter(0);
+      for (int tick = 0; tick < 150; tick++) {
+        standing.review(20L * tick);
+        for (int left = random.nextInt(100) == 0 ? 1500 : 3; left > 0; left--) {
+          posts.add(post(step));
+          int gone = 1 + random.nextInt(posts.size());
+          removed.set(gone);
+          removedAt.putIfAbsent((long) gone, posts.size());
+        }
+        Want want = newcomer(want(step));
+        List<Survey.Subject> subjects = Survey.Subject.of(want);
+        if (!standing.admit(want, subjects)) {
+          continue;
+        }
+        List<Survey> surveys = subjects.stream().map(standing::next).toList();
+        for (Survey survey : surveys) {
+          survey.join(new SharedQuestion(want));
+          // Some shard may be behind the others.
+          survey.take(Optional.of(answer(survey.question())), posts.size() - random.nextInt(3));
+        }
+        var share = Survey.shareOf(want, surveys);
+        if (share != null) {
+          long readAt = surveys.stream().mapToLong(Survey::readAt).min().orElseThrow();
+          List<StoredMatch> left =
+              share.matches().stream()
+                  .filter(each -> removedAt.getOrDefault(each.position(), 0) <= readAt)
+                  .toList();
+          assertThat(left)
+              .isEqualTo(answer(new Question(want.subscribe(), 0, share.bound(), 1024)));
+          served++;
+          struck += share.matches().size() - left.size();
+        }
+      }
+    }
+    assertThat(served).isGreaterThan(500);
+    assertThat(struck).isGreaterThan(100);
+  }
+
+  private static Want newcomer(Want like) {
+    return new Want(1, 1, like.rank(), like.places(), 0, like.subscribe(), new int[0], true, false, false, false);
+  }
 
   @Test
   void aShareIsWhatTheMembersOwnQuestionWouldHaveGiven() {
@@ -44,7 +119,9 @@ class SurveyTest {
             .forEach(
                 each -> surveys.computeIfAbsent(each, Survey::new).join(new SharedQuestion(want)));
       }
-      surveys.values().forEach(survey -> survey.take(Optional.of(answer(survey.question()))));
+      surveys
+          .values()
+          .forEach(survey -> survey.take(Optional.of(answer(survey.question())), posts.size()));
 
       for (Want want : crowd) {
         var share =
@@ -124,9 +201,9 @@ class SurveyTest {
       int latE7 = Records.latE7(post, 0);
       int lonE7 = Records.lonE7(post, 0);
       double rank = Sphere.rank(Records.latE7(asked, 0), Records.lonE7(asked, 0), latE7, lonE7);
-      // As if every third were reworded.
-      long since = position % 3 == 0 ? position / 2 : position;
-      if (since > question.after()
+      long since = rewords && position % 3 == 0 ? position / 2 : position;
+      if (!removed.get(position)
+          && since > question.after()
           && question.reach().includes(rank, position)
           && keywords.lines().anyMatch(new PostWords(post)::mentions)
           && Where.passes(where, 0, where.length, post, 0)) {
