@@ -1,6 +1,6 @@
 # Delivery: when every copy is late, and the bodies after a removal
 
-**Not in the product.** The code is in commits f8de9895 and 45de68a5, and was taken out again: [at full rates it gained nothing](speed-first-trials.md).
+Both changes [gained nothing at full rates](speed-first-trials.md) at first, and were taken out. They came back with [brief steps](surge-door.md#long-steps-starve-the-rest-of-a-matcher).
 
 In the surge of `market` with a store, gateways changed copies 100 times a second, and a third of steady results waited for a matcher's disk. Both changes here were measured
 only in the delivery tests' simulated world. Neither has been timed alone on real processes.

@@ -26,4 +26,6 @@ The store's time did not fall, although the surveys halve a crowd's questions in
 because posts leave sooner, or because this build has the index for alerts. So the surge's cost follows the rates and the newcomers more than the stock. Putting unwatched subscriptions to sleep may then free less than was computed: profile the newcomers first.
 Every run also warned that the load generator was at its limit.
 
-**Decision.** The code stays out, in the commits that those entries name. A known wrong answer is also still open, [a store's old spellings](bug-old-spellings.md), and such bugs go before speed.
+[A later profile](surge-door.md) explains the result, and brought all three back.
+
+**Decision at the time.** The code stays out, in the commits that those entries name. A known wrong answer is also still open, [a store's old spellings](bug-old-spellings.md), and such bugs go before speed.

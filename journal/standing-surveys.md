@@ -1,6 +1,6 @@
 # A crowd shares one question across ticks
 
-**Not in the product.** The code is in commits db4c4a91, 24104fb1 and 5e7f2cfb, and was taken out again: [at full rates it gained nothing](speed-first-trials.md).
+The first version [gained nothing at full rates](speed-first-trials.md), and was taken out. It is back with two changes; see [why the door closes](surge-door.md#a-crowds-fills).
 
 **Problem.** In `market`'s surge, 30% of the newcomers want existing posts, for the same ten words in one place. Each asks all four shards, at about 520 µs, and those searches fill the cores. A [survey](store-for-a-market.md#surveys) is shared only within a round,
 and a surge that is served on time brings a matcher too few in a tick. The aim is 50 µs.

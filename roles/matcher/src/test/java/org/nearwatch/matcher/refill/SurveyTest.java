@@ -98,7 +98,18 @@ class SurveyTest {
   }
 
   private static Want newcomer(Want like) {
-    return new Want(1, 1, like.rank(), like.places(), 0, like.subscribe(), new int[0], true, false, false, false);
+    return new Want(
+        1,
+        1,
+        like.rank(),
+        like.places(),
+        0,
+        like.subscribe(),
+        new int[0],
+        true,
+        false,
+        false,
+        false);
   }
 
   @Test
