@@ -740,3 +740,4 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [alert-speed](alert-speed.md): What made alerts and forward faster, and what is left.
 - [warm-starts](warm-starts.md): The AOT cache and compiler options against a cold machine, a gateway that need not warm up, and rebuilding at once.
 - [explain-and-shared-tokens](explain-and-shared-tokens.md): Why a token holds its ids, and how explain finds one position.
+- [routing-sets](routing-sets.md): Boxes go out by a measured lead; fewer wake-ups gained little; sets of routers, and what the simulator says of them.
