@@ -20,7 +20,8 @@ So such a read waits for a wake, as a read of any short result waits for its fil
 | As far as before the sleep | Free, but a newcomer has no such reach, and the posts may have changed since |
 | **As far as the store says** | Chosen. It is the fill's own question, asked once before, so crowds share it in the same way. That costs a second question for each wake. One that is too costly goes to the cap |
 
-A woken result is filled through the same calls as its wake, so a crowd of them never stands before a result that is awake (`MassWakeTest`). That test also passed while those fills shared the calls of the awake, so no gain from this was measured.
+A woken result is filled through the same calls as its wake, so a crowd of them never stands before a result that is awake (`MassWakeTest`). With the store 400 ms away, its refill took 658 ms of simulated time alone, and 636 to 767 beside 6,000 that wake. A first form of that test had a fixed bound of 600 ms, which
+was a guess. It had passed while those fills still shared the calls of the awake, so no gain from parting them was measured.
 
 **Sleep took more heap.** A sleeper's block has another size than its awake one, and the engine let freed blocks reach 75% before it compacted. So with subscriptions of one shape, `FullMatchersWithStoreIT` had 1,160 bytes for each once
 all slept, and 970 with two thirds asleep. Gateways had admitted them while awake, and the survivors could not take a lost matcher's groups. Now those blocks may reach an eighth, and an engine that allows sleep counts that eighth from the start.

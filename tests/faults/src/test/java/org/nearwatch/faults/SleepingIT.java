@@ -104,7 +104,7 @@ class SleepingIT {
                 assertThat(delta.required("order")).hasSize(2);
                 assertThat(delta.required("added").findValuesAsText("id")).containsExactly("far");
               });
-      assertThat(total(cluster.awaitHealthy(), WAKES)).isPositive();
+      cluster.awaitStatus("a wake to be counted", now -> total(now, WAKES) > 0);
     }
   }
 

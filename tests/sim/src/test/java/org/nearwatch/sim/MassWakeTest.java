@@ -20,8 +20,8 @@ class MassWakeTest {
   private final Bazaar bazaar = new Bazaar(settings -> settings.with(Setting.AWAKE_SECONDS, 20));
 
   @Test
-  void aResultThatIsAwakeWaitsForNoneOfThem() {
-    bazaar.write(Bazaar.each(1, 4, Bazaar::lamp));
+  void aResultThatIsAwakeLosesLessThanOneOfTheirManyRounds() {
+    bazaar.write(Bazaar.each(1, 12, Bazaar::lamp));
     Subscription awake = bazaar.subscribe(/* existing= */ true);
     CheckedStream own = watch(List.of(awake));
     List<Subscription> crowd =
@@ -34,16 +34,25 @@ class MassWakeTest {
     assertThat(crowd).allMatch(each -> each.naps.beganBetween(0, bazaar.feed.end()));
     bazaar.delay(Role.STORE, Role.MATCHER, STORE_MILLIS);
 
+    long alone = refillMillis(awake, 1);
+
     CheckedStream many = watch(crowd);
     bazaar.world.runFor(13 * STORE_MILLIS / 2);
-    bazaar.write(Bazaar.each(1, 2, Bazaar::withdrawal));
+    for (int lamp = 3; lamp < 9; lamp += 2) {
+      assertThat(refillMillis(awake, lamp)).isLessThan(alone + STORE_MILLIS);
+    }
+    long end = bazaar.feed.end();
+    assertThat(many.matchesSent()).isBetween(1, SLEEPERS - 1);
+    bazaar.await("all results", () -> Math.min(own.progress(), many.progress()) >= end);
+  }
+
+  /** Withdraws its match and its spare, of which the nearer has this number. */
+  private long refillMillis(Subscription awake, int lamp) {
+    bazaar.write(Bazaar.each(lamp, lamp + 1, Bazaar::withdrawal));
     long end = bazaar.feed.end();
     long began = bazaar.world.nowMillis();
     bazaar.await("its fill", () -> awake.wasFilledBetween(end, bazaar.feed.end()));
-
-    assertThat(bazaar.world.nowMillis() - began).isLessThan(STORE_MILLIS + 200);
-    assertThat(many.matchesSent()).isBetween(1, SLEEPERS - 1);
-    bazaar.await("all results", () -> Math.min(own.progress(), many.progress()) >= end);
+    return bazaar.world.nowMillis() - began;
   }
 
   private CheckedStream watch(List<Subscription> subscriptions) {
