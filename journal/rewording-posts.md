@@ -34,3 +34,5 @@ post to refuse it, since the store's boxes know only positions.
 the reader had been told of the origin in a round that had no `progress`, and in two the old words had not matched. The checker now asks just that.
 
 **Tests.** `RewordingsTest` finalizes a loaded cluster and rewords amid storms, with readers of changes and alerts. `RespelledStoreIT` does it on what the real 0.4.0 and 0.5.0 stored.
+With the engine's test of `since` taken out, four seeds of four failed. With that of a shared question taken out, none did, so `RoundTest` and `SurveyTest` now have reworded posts.
+No test has a reworded post beside another with its id, or a keyless `PUT` after one. The pace was not timed on a large store.
