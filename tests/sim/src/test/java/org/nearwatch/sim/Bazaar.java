@@ -40,7 +40,10 @@ final class Bazaar {
     this(UnaryOperator.identity());
   }
 
-  /** Groups stay as they are, and the log keeps all of the feed, unless {@code changed} says so. */
+  /**
+   * Groups stay as they are, nothing sleeps, and the log keeps all of the feed, unless {@code
+   * changed} says so.
+   */
   Bazaar(UnaryOperator<Settings> changed) {
     this(1, changed);
   }
@@ -54,6 +57,7 @@ final class Bazaar {
         changed.apply(
             Settings.DEFAULTS
                 .with(Setting.STORE_SHARDS, 2)
+                .with(Setting.AWAKE_SECONDS, 0)
                 .with(Setting.CHECKPOINT_MILLIS, 500)
                 .with(Setting.DISK_RESERVE_BYTES, Cluster.DISK_RESERVE_BYTES));
     cluster = new Cluster(world, dice.split(), _ -> settings, Offering.STORE);

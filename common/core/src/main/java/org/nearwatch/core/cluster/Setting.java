@@ -38,7 +38,7 @@ public enum Setting {
    * With a store, for how long a result is kept up after it was last watched, at most. With 0 none
    * ever sleeps. See journal/sleeping-subscriptions.md.
    */
-  AWAKE_SECONDS(0, 0, 1L << 32),
+  AWAKE_SECONDS(600, 0, 1L << 32),
 
   /** How often a copy is checkpointed while the feed moves. */
   CHECKPOINT_MILLIS(90_000, 10, 3_600_000),

@@ -51,6 +51,19 @@ class ShardsTest {
         .hasMessageContaining("no store node");
   }
 
+  @Test
+  void anUpgradeKeepsAllAwakeAndAStoredPlanSaysUntilWhen() throws Exception {
+    Plan old = apply(founded(), new Step.SetLevel(2));
+    assertThatThrownBy(() -> apply(old, new Step.KeepAwake(5))).hasMessageContaining("level");
+
+    Plan upgraded = apply(old, new Step.SetLevel(3));
+    WireWriter out = new WireWriter();
+    apply(upgraded, new Step.KeepAwake(5)).write(out);
+
+    assertThat(upgraded.awakeUntilMillis()).isEqualTo(Plan.UNDATED);
+    assertThat(Plan.read(new WireReader(out.toBytes())).awakeUntilMillis()).isEqualTo(5);
+  }
+
   private static Plan founded() throws Plan.RejectedException {
     return apply(
         Plan.EMPTY,
