@@ -31,6 +31,16 @@ Worked out, that is 13 ms and 23 ms in turn for 2,100 posts, or 2.3 times the li
 and one that is behind hands over several frames at a time. That was not timed at full size. If the p99 stays high, the next thing to try is a thread of
 its own for a busy stream, or more parts.
 
+On four full cores of a busy machine (200,000 searches, 1,000 puts and 150,000 alerts a second, a late reader in two parts), the builds before and after all of
+these changes ran twice each, in turn. The bench was at its limit in all four, and once stood still for 0.9 s.
+
+| | Caught up at | Live alerts' p99, ms | Results' p99 | Gateway's cores |
+|---|--:|--:|--:|--:|
+| Before | 2.1 and 2.1 times | 745 and 554 | 311 and 172 | 0.73 and 0.76 |
+| After | 2.3 and 2.6 | 1,698, with that stop, and 621 | 1,019 and 239 | 0.60 and 0.66 |
+
+So it catches up faster, and where no core is spare, others may wait a little longer meanwhile.
+
 ## `forward`
 
 "Five seconds for 100,000 events" was mostly the JVM: over half was the compiler, and each further event took 20 µs. These are
