@@ -162,7 +162,7 @@ final class Layout {
       PlannedMatcher matcher = new PlannedMatcher(matchers.size(), member, plan, liveness);
       LoadReport report = book.report(matcher.name);
       matcher.up = liveness.isUp(matcher.name);
-      matcher.dead = liveness.isGivenUp(plan, member);
+      matcher.dead = liveness.isDead(matcher.name);
       matcher.diskFailing = liveness.isDiskFailing(matcher.name);
       matcher.behind = lag.isBehind(matcher.name);
       matcher.congested = lag.isCongested();

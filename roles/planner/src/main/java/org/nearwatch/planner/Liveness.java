@@ -31,12 +31,6 @@ final class Liveness {
   /** When most are silent, they are likely to return together, and repairs would swamp the rest. */
   private static final long OUTAGE_PATIENCE_MILLIS = 60_000;
 
-  /**
-   * With a store no group can be lost, so a matcher that restarts keeps its copies, and the others
-   * are spared making them twice. See journal/warm-starts.md.
-   */
-  private static final long RETURN_PATIENCE_MILLIS = 30_000;
-
   private final Map<String, Long> downSince = new HashMap<>();
   private final Map<String, Long> unreachedSince = new HashMap<>();
   private final Set<String> seenUp = new HashSet<>();
@@ -129,14 +123,6 @@ final class Liveness {
 
   long downMillis(String name) {
     return now - downSince.getOrDefault(name, now);
-  }
-
-  /** Whether a matcher's copies are to be replaced. */
-  boolean isGivenUp(Plan plan, Member matcher) {
-    return isDead(matcher.name())
-        && (!plan.hasStore()
-            || matcher.draining()
-            || downMillis(matcher.name()) >= RETURN_PATIENCE_MILLIS);
   }
 
   boolean isDead(String name) {

@@ -7,7 +7,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.cluster.Role;
-import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Step;
 
 /** How long a cluster with a store waits for matchers that have fallen silent. */
@@ -21,36 +20,6 @@ class SilentHoldersTest {
     rig.run(180);
     rig.steps.clear();
     return rig;
-  }
-
-  @Test
-  void aMatcherThatIsSoonBackKeepsItsGroups() {
-    Rig rig = withStore(6);
-    List<Group> own = rig.groupsOn("m5");
-    rig.down.add("m5");
-    rig.run(29);
-    rig.down.clear();
-    rig.run(5);
-
-    assertThat(rig.groupsOn("m5")).isNotEmpty().isEqualTo(own);
-  }
-
-  @Test
-  void oneThatStaysAwayIsReplaced() {
-    Rig rig = withStore(6);
-    rig.down.add("m5");
-    rig.await(31, "a new copy", () -> !rig.steps(Step.AddCopy.class).isEmpty());
-
-    rig.await(30, "repair", () -> rig.groupsOn("m5").isEmpty());
-  }
-
-  @Test
-  void oneThatIsDrainedIsNotWaitedFor() {
-    Rig rig = withStore(6);
-    rig.down.add("m5");
-    rig.drain("m5");
-
-    rig.await(25, "repair", () -> rig.groupsOn("m5").isEmpty());
   }
 
   @ParameterizedTest

@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.plan.Group;
 
 /** Six machines of four cores, each with a router, and a matcher of two million subscriptions. */
@@ -13,6 +14,8 @@ class SpareTimeTest {
   private final Rig rig = new Rig(6, 6, 6);
 
   SpareTimeTest() {
+    rig.join("store", Role.STORE, "its-own");
+    rig.restartPlanners();
     rig.blockSize = 5000;
     rig.loadOfBlock = _ -> 0.15 / 200;
     routersUse(0);

@@ -17,9 +17,6 @@ import org.nearwatch.core.plan.Shard;
 class ZoneLossTest {
   private static final int ZONES = 3;
 
-  /** With a store, a matcher's repair begins so much later. Streams must stay fresh meanwhile. */
-  private static final long WAIT_FOR_RETURN_MILLIS = 27_000;
-
   private boolean zoneIsDown;
 
   enum Loss {
@@ -59,15 +56,15 @@ class ZoneLossTest {
       simulation.world.await("a write", 500, () -> simulation.feed.end() > end);
       // A shard's third copy needs a third store node.
       boolean storesSuffice = left.stream().filter(n -> n.role() == Role.STORE).count() >= 3;
-      long firstRepairMillis = simulation.world.nowMillis();
-      if (storesSuffice) {
-        awaitReplaced(simulation, lost, Role.STORE);
-      }
-      if (offering == Offering.STORE) {
-        simulation.world.runFor(
-            firstRepairMillis + WAIT_FOR_RETURN_MILLIS - simulation.world.nowMillis());
-      }
-      awaitReplaced(simulation, lost, Role.MATCHER);
+      simulation.recovery.await(
+          Promise.THE_CLUSTER_HEALS,
+          Recovery.HEAL_MILLIS,
+          () ->
+              holders(simulation.feed.plan())
+                  .filter(n -> storesSuffice || n.role() == Role.MATCHER)
+                  .filter(lost::contains)
+                  .map(n -> n.name() + " is still a holder")
+                  .toList());
       simulation.recovery.checkFresh(gateways);
 
       zoneIsDown = false;
@@ -98,17 +95,6 @@ class ZoneLossTest {
     simulation.run();
 
     assertThat(simulation.trace.counts().keySet()).anyMatch(kind -> kind.startsWith("fault: "));
-  }
-
-  private static void awaitReplaced(Simulation simulation, List<NodeSpec> lost, Role role) {
-    simulation.recovery.await(
-        Promise.THE_CLUSTER_HEALS,
-        Recovery.HEAL_MILLIS,
-        () ->
-            holders(simulation.feed.plan())
-                .filter(n -> n.role() == role && lost.contains(n))
-                .map(n -> n.name() + " is still a holder")
-                .toList());
   }
 
   private void keepStreamsFresh(Simulation simulation) {
