@@ -44,6 +44,40 @@ But watched results are rebuilt first, and nobody waits for the rest. So a holde
 That must not happen after a general restart, when the first matcher to be ready would take the groups of those a second behind it. So it needs a survivor: some matcher must have been ready for the last 20 s.
 The price is a needless rebuild when both holders are frozen for over 6 s.
 
+## A matcher that comes back: built, and not kept
+
+Its copies are replaced from 5 s on, so the survivors fetch them just when they have least to spare, and later give them back. With a store a second loss costs only a rebuild, so the planner could wait.
+The commit "planner: let a matcher that is soon back keep its groups" waits 30 s, and the next one takes that back. **It had the largest gain of all that was tried**, as the figures below show.
+
+Its price is that time with one copy, in which those groups cannot split, and a later `healthy`, since the returning matcher replays where it used to fetch.
+It also breaks the 20 s in which `ZoneLossTest` demands a repair. To allow 27 s more is a looser test, and so a change of the promise, which should be made on purpose and go through all fault tests. Only the planner's two classes and four of the simulation's were seen to pass with it.
+
+## Figures
+
+Four clusters ran side by side on an idle machine of 32 cores, each on eight, by the command in the manual's "Through faults". **Each figure is one run**, and the faults of a run follow each other, so each meets what the last has left.
+They were taken before results could sleep, and with a wait of 60 s for a matcher. Waits are the longest, in seconds, of writes / open streams.
+
+| | before | the two changes, and the wait for a matcher | those, and ten times the thresholds | the two changes and the thresholds |
+|---|---|---|---|---|
+| light: the leader's machine killed, while away | 0.5 / 0.9 | 0.5 / 0.7 | 0.5 / 0.9 | 0.4 / 0.7 |
+| after its return | 0.6 / 0.5 | 0.9 / 0.8 | 0.7 / 1.0 | 0.4 / 0.9 |
+| its compilers' processor s | 36 | 36 | 21 | 20 |
+| two of three matchers wiped, streams | 32.9 | 8.5 | 9.4 | 21.1 |
+| everything killed, s until fresh | 46 | 44 | 36 | 35 |
+| processor s of the run | 763 | 733 | 755 | 773 |
+| heavy: the machine killed, while away | 1.0 / 2.3 | 1.2 / 2.0 | 2.4 / 2.5 | 1.6 / 4.0 |
+| after its return | 2.3 / 2.4 | 1.4 / 1.7 | 2.3 / 1.9 | 2.0 / 1.8 |
+| a matcher killed, after its return | 0.6 / 3.6 | 0.7 / 1.6 | 1.1 / 1.9 | 0.8 / 4.6 |
+| s until healthy | 20 | over 30 | over 30 | 28 |
+| processor s of the run | 572 | 575 | 593 | 604 |
+
+Every gate passed. The last column against the third is the wait for a matcher by itself. **What is shipped, the two changes alone, was not run**; the last column is nearest to it. Its rebuild took longer, probably since the earlier repair had left the two wiped matchers with most groups. The gateway's shorter warm-up gained 2 s at most, which is within the noise.
+
+**The higher thresholds were not kept.** They take 8 s off a restart of everything, but cost 3% more processor time, and the heavy waits were worse. Raising them only while a node starts would be the thing to try.
+
+The aims are still missed: 3 s for a rebuild, 20 s for a restart of everything, and 1 s for a write and 2 s for a stream under heavy load. After a restart no group had a live copy for some 27 s, and results then waited 13 s for fills.
+`/readyz`, elections and routers' turns do not yet prefer what is warm, and `Restarts` [cannot go yet](bug-restart-refuses-writes.md#060-a-stall-left-too-much-owed).
+
 ## A wrong turn
 
 With TLS and the bench on two crowded cores, writes stood still for 50 s while the gateways were idle. It had begun before the first fault, and did not recur without TLS. The likely cause is the bench's one thread for handshakes. `PLAIN=1` is for such small machines.
