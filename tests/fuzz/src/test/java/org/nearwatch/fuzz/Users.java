@@ -72,7 +72,12 @@ final class Users implements EventSink {
 
   private byte[] search(int latE7) {
     byte[] words = "red bike\nlamp".getBytes(UTF_8);
-    byte[] where = new Where().between("price", null, new Value("9")).toBytes();
+    // A number's tag is one away from other tags either way. One less than a literal's is none.
+    byte[] where =
+        new Where()
+            .between("price", null, new Value("9"))
+            .noneOf("sold", List.of(new Value("true")))
+            .toBytes();
     var facts = new SubscribeFacts(1, true, Double.POSITIVE_INFINITY, 2, new int[0], ID, where);
     return hasStore
         ? Records.subscribe(latE7, 0, 2, words, facts, new byte[1])
