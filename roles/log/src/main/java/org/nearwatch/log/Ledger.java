@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Erasure;
+import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Disk;
@@ -32,6 +33,12 @@ final class Ledger {
 
   /** The feed is kept for alerts up to one such part of their retention too long. */
   private static final int ALERT_STEPS = 32;
+
+  /**
+   * A reader that is too late is told the oldest position by the roster. That must stand for longer
+   * than the news takes, or the reader is sent from one trimmed position to the next.
+   */
+  private static final long LEAST_ALERT_STEP_MILLIS = 2 * Roster.DOWN_AFTER_MILLIS;
 
   /** One page, which is the least that a file takes. */
   private static final long SMALLEST_SEGMENT_BYTES = 4 << 10;
@@ -76,7 +83,8 @@ final class Ledger {
     Erasure erasure = Erasure.of(settings);
     ages = new TickAges(erasure.stepMillis(), erasure.feedMillis());
     long alertMillis = 1000 * settings.get(Setting.ALERT_RETENTION_SECONDS);
-    alertAges = new TickAges(Math.max(1000, alertMillis / ALERT_STEPS), alertMillis);
+    alertAges =
+        new TickAges(Math.max(LEAST_ALERT_STEP_MILLIS, alertMillis / ALERT_STEPS), alertMillis);
     state = new FeedState(Rules.unnamed(settings), salt);
   }
 
