@@ -6,4 +6,6 @@
 - **`explain` reads the post, the result, and the post again.** The store cannot be asked as of a position, and a rank is only right if the same
   version was live when the result was read. After three tries that all met an edit, it answers 503.
 - **It has a test of its own for each field** (`Mismatches`), made of the same parts as the engines' tests. Those stop at the first failure.
+- **It works out a revision's spellings itself.** A read gives the first subscribe, so at first a respelled search was judged by its old words.
+  Only respelling writes revisions, and it depends on the subscribe alone. Once anything else writes them, the read must carry the revision.
 - **A read token may not ask**, since it could otherwise find the place of any post by its distance.

@@ -193,6 +193,11 @@ public final class GatewayNode implements Node {
     return keeps;
   }
 
+  /** Whether the plan has {@link Plan#oldSpellings}. */
+  public boolean isRespelling() {
+    return plans.plan().oldSpellings();
+  }
+
   /** The time of day, even if this machine's clock is wrong. Safe on any thread. */
   public InstantSource clock() {
     return time;

@@ -65,6 +65,8 @@ class SleepingIT {
       put(cluster, "far", 3);
       put(cluster, "middle", 2);
       assertThat(matchIds(cluster, search)).containsExactly("near", "middle");
+      assertThat(cluster.insist("GET", search + "/explain?post=middle", "").path("rank").asInt())
+          .isEqualTo(1);
       cluster.insist("DELETE", "/v1/posts/near", "");
       assertThat(matchIds(cluster, search)).containsExactly("middle", "far");
       assertThat(total(cluster.awaitHealthy(), WAKES)).isZero();

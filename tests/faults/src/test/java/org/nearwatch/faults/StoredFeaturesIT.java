@@ -102,7 +102,7 @@ class StoredFeaturesIT {
     return Files.readAllLines(dir.resolve(file)).stream().map(ApiJson::parse);
   }
 
-  private static boolean isRespelled(JsonNode old) {
+  static boolean isRespelled(JsonNode old) {
     ObjectNode search = old.required("body").deepCopy();
     return RESPELLED.matcher(search.retain("keywords", "all", "none").toString()).find();
   }
@@ -129,7 +129,7 @@ class StoredFeaturesIT {
             "[\"jeans\"]  [\"levi's\"] [lee]");
   }
 
-  private static String path(JsonNode old) {
+  static String path(JsonNode old) {
     return old.required("path").asText();
   }
 
