@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -78,6 +79,22 @@ class DamagedSearchesTest {
   }
 
   @Test
+  @KnownBug(
+      value = "the sweep makes a search's unsubscribe from its record",
+      failsWith = "[the expiries, with the unreadable one's]")
+  void aSearchThatNoNodeCanReadStillExpires() {
+    long expiry = rig.wallMillis() + 120_000;
+    long lost = damageOneSearch(search -> SubscribeFacts.expiring(search, expiry));
+    assertThat(rig.wallMillis()).isLessThan(expiry);
+
+    rig.world.runFor(expiry + 10_000 - rig.wallMillis());
+
+    assertThat(rig.expiredSearches)
+        .containsAll(searches.keySet().stream().filter(each -> each != lost).toList());
+    assertThat(rig.expiredSearches).as("the expiries, with the unreadable one's").contains(lost);
+  }
+
+  @Test
   void meanwhileNoProgressComesAndOnceItIsUnsubscribedNoAlertIsMissing() {
     long lost = damageOneSearch();
     Reader reader = postAndRead();
@@ -140,9 +157,13 @@ class DamagedSearchesTest {
         .isTrue();
   }
 
-  /** Gives the position that the store says it cannot read. */
   private long damageOneSearch() {
-    subscribe(40);
+    return damageOneSearch(UnaryOperator.identity());
+  }
+
+  /** Gives the position that the store says it cannot read. */
+  private long damageOneSearch(UnaryOperator<byte[]> changed) {
+    subscribe(40, changed);
     rig.machine("s0").kill();
     rig.damage("s0", 0, 0);
     restart();
@@ -154,10 +175,14 @@ class DamagedSearchesTest {
   }
 
   private void subscribe(int count) {
+    subscribe(count, UnaryOperator.identity());
+  }
+
+  private void subscribe(int count, UnaryOperator<byte[]> changed) {
     for (int first = 0; first < count; first += 40) {
       List<Write> writes =
           IntStream.range(first, first + 40)
-              .mapToObj(each -> new Write(search(each), null))
+              .mapToObj(each -> new Write(changed.apply(search(each)), null))
               .toList();
       rig.log.append(writes).forEach(each -> searches.put(each.position(), each.key()));
     }

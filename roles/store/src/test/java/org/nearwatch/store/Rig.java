@@ -114,6 +114,9 @@ final class Rig {
 
   final List<Removal.Reason> swept = new ArrayList<>();
 
+  /** The positions of the subscribes that a sweep has ended. */
+  final List<Long> expiredSearches = new ArrayList<>();
+
   final ClusterSpec spec;
   private final Env user;
   private final Map<String, StoreNode> nodes = new HashMap<>();
@@ -295,6 +298,8 @@ final class Rig {
     committed = position;
     if (data[at] == Records.REMOVE && Removal.reason(data, at) != Removal.Reason.WITHDRAWN) {
       swept.add(Removal.reason(data, at));
+    } else if (data[at] == Records.UNSUBSCRIBE && Records.isExpiry(data, at, length)) {
+      expiredSearches.add(Records.key(data, at, position).position());
     }
   }
 
