@@ -18,6 +18,7 @@ import org.nearwatch.core.record.Tags;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.Problem;
+import org.nearwatch.testkit.KnownBug;
 
 /** Searches that match every post are taken only as far as their alerts can be served. */
 class AlertOutputTest {
@@ -58,6 +59,46 @@ class AlertOutputTest {
     bazaar.world.runFor(12_000);
     assertThat(estimate()).isZero();
     assertThat(subscribe(bazaar.gateway, "lamp")).isNotNull();
+  }
+
+  @Test
+  @KnownBug(
+      value = "a search is tried only when it comes, on the posts before it",
+      failsWith = "[the alerts a second]")
+  void broadSearchesThatComeBeforeTheirPostsKeepToTheLimit() {
+    subscribeUntilRefused("lamp", 2 * ROOM);
+
+    postLamps();
+    bazaar.world.runFor(40_000);
+
+    assertThat(estimate()).as("the alerts a second").isLessThan(1.3 * ROOM * LAMPS_A_SECOND);
+  }
+
+  @Test
+  @KnownBug(
+      value = "a search that matches under a tenth of the posts has no price",
+      failsWith = "[the searches for one post in 25 that were taken]")
+  void manyNarrowSearchesKeepToTheLimit() {
+    int room = 25 * ROOM;
+    assertThat(subscribe(bazaar.gateway, "rug")).isNotNull();
+    postLamps();
+    bazaar.world.runFor(10_000);
+
+    subscribeUntilRefused("brass", room * 3 / 2);
+
+    assertThat(taken.size())
+        .as("the searches for one post in 25 that were taken")
+        .isLessThan(room * 5 / 4);
+  }
+
+  private void subscribeUntilRefused(String word, int most) {
+    while (taken.size() < most) {
+      SubscriptionKey key = subscribe(bazaar.gateway, word);
+      if (key == null) {
+        return;
+      }
+      taken.add(key);
+    }
   }
 
   private double estimate() {
