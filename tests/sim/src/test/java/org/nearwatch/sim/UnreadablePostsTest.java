@@ -22,7 +22,10 @@ import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Renewal;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.Tags;
+import org.nearwatch.delivery.ReadOutcome;
 import org.nearwatch.feed.Write;
+import org.nearwatch.gateway.GatewayNode;
+import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimDisk;
 
 /** The nearest lamp is in a result, and then goes bad on every store node. */
@@ -31,15 +34,45 @@ class UnreadablePostsTest {
   private static final int BLOCK_BYTES = 256;
   private static final byte[] ID = "0".getBytes(UTF_8);
 
-  private final Bazaar bazaar =
-      new Bazaar(
-          settings ->
-              settings
-                  .with(Setting.RETENTION_BYTES, 0)
-                  .with(Setting.RETRY_WINDOW_POSITIONS, 1000)
-                  .with(Setting.ALERT_RETENTION_SECONDS, AlertRun.RETENTION_SECONDS));
-  private final Subscription search = bazaar.subscribe(/* existing= */ false);
-  private final long next = bazaar.write(Bazaar.lamp(1));
+  private Bazaar bazaar;
+  private Subscription search;
+  private long next;
+
+  UnreadablePostsTest() {
+    begin(0);
+  }
+
+  private void begin(int awakeSeconds) {
+    bazaar =
+        new Bazaar(
+            settings ->
+                settings
+                    .with(Setting.AWAKE_SECONDS, awakeSeconds)
+                    .with(Setting.RETENTION_BYTES, 0)
+                    .with(Setting.RETRY_WINDOW_POSITIONS, 1000)
+                    .with(Setting.ALERT_RETENTION_SECONDS, AlertRun.RETENTION_SECONDS));
+    search = bazaar.subscribe(/* existing= */ false);
+    next = bazaar.write(Bazaar.lamp(1));
+  }
+
+  @Test
+  @KnownBug(
+      value = "a sleeper whose read was refused is refused for seconds after the post has left",
+      failsWith = "[the first read after the withdrawal]")
+  void aSleeperCanBeReadOnceItIsWithdrawn() throws IOException {
+    begin(600);
+    spoilUnread(lamp());
+    var _ = bazaar.read(search, GatewayNode.NEWEST);
+
+    bazaar.write(Bazaar.withdrawal(0));
+
+    ReadOutcome first = bazaar.read(search, GatewayNode.NEWEST);
+    bazaar.world.runFor(10_000);
+    assertThat(bazaar.result(search)).containsExactly(next);
+    assertThat(first)
+        .as("the first read after the withdrawal")
+        .isInstanceOf(ReadOutcome.Found.class);
+  }
 
   @Test
   void itCanBeWithdrawn() throws IOException {
@@ -170,11 +203,16 @@ class UnreadablePostsTest {
   }
 
   private void spoil(byte[] post) throws IOException {
+    long position = spoilUnread(post);
+    assertThat(bazaar.result(search)).containsExactly(position);
+  }
+
+  private long spoilUnread(byte[] post) throws IOException {
     // So that it has a block to itself, but for other lamps that are far away.
     bazaar.awaitTrimmed(next);
     long position = bazaar.write(new Write(post, ID));
     spoilInTheStore(SPOILT.getBytes(UTF_8));
-    assertThat(bazaar.result(search)).containsExactly(position);
+    return position;
   }
 
   /** In a segment, a checksum follows each block, and may stand amid the bytes. */
