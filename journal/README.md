@@ -743,3 +743,4 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [routing-sets](routing-sets.md): Boxes go out by a measured lead; fewer wake-ups gained little; sets of routers, and what the simulator says of them.
 - [market-with-sleep](market-with-sleep.md): The whole market with sleeping and the new postings: the door's wait halved, and the CPU hardly moved.
 - [bug-alert-reader-chases-trimming](bug-alert-reader-chases-trimming.md): The `oldest` of a 410 was trimmed before it was told.
+- [where-the-time-goes](where-the-time-goes.md): `market` at full size, phase by phase, beside what the hardware could do.
