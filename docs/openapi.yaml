@@ -1093,7 +1093,7 @@ components:
         - allOf:
             - { type: object, required: [op, position], properties: { op: { const: subscribe }, position: { $ref: "#/components/schemas/Position" }, key: { $ref: "#/components/schemas/Name" } } }
             - { $ref: "#/components/schemas/StoredSubscriptionFields" }
-        - { type: object, required: [op, id, position], properties: { op: { const: unsubscribe }, id: { type: string }, position: { $ref: "#/components/schemas/Position" }, reason: { const: expired } } }
+        - { type: object, required: [op, id, position], properties: { op: { const: unsubscribe }, id: { type: string }, position: { $ref: "#/components/schemas/Position" }, subscribe: { $ref: "#/components/schemas/Position", description: "Where the subscription was made. Given if `id` is empty, since no store node could read it." }, reason: { const: expired } } }
         - { $ref: "#/components/schemas/Removal" }
     Removal:
       type: object

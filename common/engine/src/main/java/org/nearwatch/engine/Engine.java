@@ -17,6 +17,7 @@ import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.record.BlindExpiry;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
@@ -305,9 +306,14 @@ public final class Engine {
   }
 
   private boolean unsubscribe(RecordBatch batch, int pick) {
-    SubscriptionKey key = Records.key(batch.array(pick), batch.offset(pick), 0);
-    int record = store.subscriptions.find(key.position());
-    if (record == Blocks.NONE || !key.equals(Subscriptions.key(page(record), Arena.at(record)))) {
+    SubscriptionKey named = Records.key(batch.array(pick), batch.offset(pick), 0);
+    int record = store.subscriptions.find(named.position());
+    if (record == Blocks.NONE) {
+      return false;
+    }
+    SubscriptionKey key = Subscriptions.key(page(record), Arena.at(record));
+    if (!key.equals(named)
+        && !BlindExpiry.is(batch.array(pick), batch.offset(pick), batch.length(pick))) {
       return false;
     }
     judge.changes.note(page(record), Arena.at(record));

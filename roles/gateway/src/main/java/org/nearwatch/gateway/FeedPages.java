@@ -88,8 +88,8 @@ final class FeedPages {
       if (!tick.isHeartbeat() && !tick.isPlan()) {
         long before = wanted;
         tick.forEach(
-            (position, record, at, _) ->
-                wanted -= (position > after && RecordJson.isShown(record, at)) ? 1 : 0);
+            (position, record, at, length) ->
+                wanted -= (position > after && RecordJson.isShown(record, at, length)) ? 1 : 0);
         // An empty page means the feed's end, so ticks that show nothing must not fill one.
         if (wanted < before) {
           ticks.add(tick);

@@ -13,6 +13,7 @@ import org.nearwatch.core.plan.Losses;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.plan.Step;
+import org.nearwatch.core.record.BlindExpiry;
 import org.nearwatch.core.record.Fill;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
@@ -464,8 +465,30 @@ final class FeedState {
           SubscribeFacts.expiresAtMillis(data, at) == SubscribeFacts.PASSED
               ? Verdict.EXPIRED
               : storedIf(storeStamped(key, check, digest, data, at, length, closed));
-      default -> storedIf(storeStamped(key, check, digest, data, at, length, closed));
+      default ->
+          storedIf(
+              BlindExpiry.is(data, at, length)
+                  ? storeForEveryGroup(key, check, digest, data, at, length)
+                  : storeStamped(key, check, digest, data, at, length, closed));
     };
+  }
+
+  /** They are in one tick, so no split or merge comes between them. The last has the retry key. */
+  private boolean storeForEveryGroup(
+      long key, long check, long digest, byte[] data, int at, int length) {
+    if (!plan.hasStore() || plan.level() < Records.SEARCH_LEVEL || plan.groups().isEmpty()) {
+      return false;
+    }
+    int number = 0;
+    for (int group : plan.groups().keySet()) {
+      if (number == plan.groups().size() - 1) {
+        append(key, check, digest, 0, 0, data, at, length);
+      } else {
+        append(position, 0, 0, 0, 0, data, at, length);
+      }
+      Records.stamp(records.array(), records.size() - length, number++, 0, group);
+    }
+    return true;
   }
 
   private static Verdict storedIf(boolean stored) {

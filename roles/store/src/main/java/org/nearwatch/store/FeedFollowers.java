@@ -17,6 +17,7 @@ import org.nearwatch.core.cluster.TimeSheet;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Losses;
+import org.nearwatch.core.record.BlindExpiry;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.Renewal;
@@ -152,7 +153,9 @@ final class FeedFollowers {
       case Records.UNSUBSCRIBE ->
           changes.change(
               Sharding.ofSubscribe(Records.target(data, at), count),
-              contents -> contents.unsubscribe(Records.key(data, at, position)));
+              BlindExpiry.is(data, at, length)
+                  ? contents -> contents.removeSubscribe(Records.target(data, at))
+                  : contents -> contents.unsubscribe(Records.key(data, at, position)));
       case Records.REVISE ->
           changes.change(
               Sharding.ofSubscribe(Records.target(data, at), count),

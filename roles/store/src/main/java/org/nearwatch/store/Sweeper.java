@@ -25,6 +25,7 @@ import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Shard;
 import org.nearwatch.core.plan.ShardCopies;
+import org.nearwatch.core.record.BlindExpiry;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
@@ -57,6 +58,9 @@ final class Sweeper {
 
   /** The longest post after so much still fits into an edit. */
   private static final int ENOUGH_BYTES = Write.MAX_EDIT_BYTES / 2;
+
+  /** A {@link BlindExpiry} counts as this, since the log repeats it for every group. */
+  private static final int BLIND_BYTES = ENOUGH_BYTES / 8;
 
   /** The sweeping of one shard. */
   private final class Round {
@@ -197,10 +201,14 @@ final class Sweeper {
     BiPredicate<Stored, Removal.Reason> add =
         (post, reason) -> {
           byte[] remove =
-              Records.kind(post.record(), 0) == Records.SUBSCRIBE
-                  ? Records.expiry(Records.key(post.record(), 0, post.position()))
-                  : Removal.of(post.position(), post.record(), reason);
-          bytes[0] += removes.putIfAbsent(post.position(), remove) == null ? remove.length : 0;
+              switch (Records.kind(post.record(), 0)) {
+                case Records.SUBSCRIBE ->
+                    Records.expiry(Records.key(post.record(), 0, post.position()));
+                case Records.UNSUBSCRIBE -> post.record();
+                default -> Removal.of(post.position(), post.record(), reason);
+              };
+          int weight = BlindExpiry.is(remove, 0, remove.length) ? BLIND_BYTES : remove.length;
+          bytes[0] += removes.putIfAbsent(post.position(), remove) == null ? weight : 0;
           return removes.size() < most && bytes[0] < enoughBytes;
         };
     if (contents.visitSuperseded(post -> add.test(post, Removal.Reason.REPLACED))) {

@@ -79,9 +79,6 @@ class DamagedSearchesTest {
   }
 
   @Test
-  @KnownBug(
-      value = "the sweep makes a search's unsubscribe from its record",
-      failsWith = "[the expiries, with the unreadable one's]")
   void aSearchThatNoNodeCanReadStillExpires() {
     long expiry = rig.wallMillis() + 120_000;
     long lost = damageOneSearch(search -> SubscribeFacts.expiring(search, expiry));
@@ -92,6 +89,24 @@ class DamagedSearchesTest {
     assertThat(rig.expiredSearches)
         .containsAll(searches.keySet().stream().filter(each -> each != lost).toList());
     assertThat(rig.expiredSearches).as("the expiries, with the unreadable one's").contains(lost);
+  }
+
+  /** The further damage is in the table of expiries, or in another part of the index. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0.87, 0.88, 0.89, 0.9, 0.91, 0.92, 0.93, 0.94})
+  void soDoAllIfTheIndexIsDamagedToo(double where) {
+    long expiry = rig.wallMillis() + 150_000;
+    subscribe(400, search -> SubscribeFacts.expiring(search, expiry + Records.latE7(search, 0)));
+    rig.machine("s0").kill();
+    rig.damage("s0", 0, 0);
+    rig.damage("s0", 0, where);
+    restart();
+    rig.world.runFor(expiry - 100 - rig.wallMillis());
+    assertThat(rig.expiredSearches).isEmpty();
+
+    rig.world.runFor(10_000);
+
+    assertThat(rig.expiredSearches).containsAll(searches.keySet());
   }
 
   @Test

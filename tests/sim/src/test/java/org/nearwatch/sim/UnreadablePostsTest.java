@@ -104,6 +104,26 @@ class UnreadablePostsTest {
   }
 
   @Test
+  void soDoesASearchThatNoStoreNodeCanRead() throws IOException {
+    long expiry = bazaar.world.wallMillis() + 90_000;
+    byte[] record =
+        Records.subscribe(
+            7, 7, 1, "lamp".getBytes(UTF_8), SubscribeFacts.plain(1, true, 1), SPOILT.getBytes(UTF_8));
+    bazaar.awaitTrimmed(next);
+    Subscription spoilt =
+        bazaar.feed.subscription(
+            bazaar.write(new Write(SubscribeFacts.expiring(record, expiry), null)));
+    spoilInTheStore(SPOILT.getBytes(UTF_8));
+    assertThat(bazaar.result(spoilt)).containsExactly(next);
+    assertThat(bazaar.feed.plan().groups()).hasSizeGreaterThan(1);
+
+    bazaar.world.runFor(expiry + PostFacts.OVERDUE_MILLIS - bazaar.world.wallMillis());
+
+    assertThat(bazaar.read(spoilt, GatewayNode.NEWEST)).isInstanceOf(ReadOutcome.Gone.class);
+    assertThat(bazaar.result(search)).containsExactly(next);
+  }
+
+  @Test
   void anEqualPutAlertsNobody() throws IOException {
     subscribeToAlerts();
     spoil(lamp());

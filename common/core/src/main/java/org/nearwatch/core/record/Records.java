@@ -17,6 +17,7 @@ import org.nearwatch.core.wire.WireWriter;
  *   long post    kind  lat  lon  0xffff  line feed  wordsLength:4  words  [facts]  body
  *   subscribe    kind  lat  lon  anchor  lane  group  k:1  wordsLength:2  words  [facts]  body
  *   unsubscribe  kind  lat  lon  anchor  lane  group  subscription's position:8  [1 if it expired]
+ *                or a {@link BlindExpiry}
  *   respell      as a subscribe to the end of the words, with k 0, then subscription's position:8
  *   revise       as an unsubscribe, then see {@link Revision}
  *   plan         kind  a PlanChange
@@ -210,9 +211,10 @@ public final class Records {
     return new WireWriter().raw(unsubscribe(key), 0, UNSUBSCRIBE_LENGTH).u8(EXPIRED).toBytes();
   }
 
-  /** Whether an unsubscribe is an {@link #expiry}. */
+  /** Whether an unsubscribe is an {@link #expiry} or a {@link BlindExpiry}. */
   public static boolean isExpiry(byte[] data, int at, int length) {
-    return length == UNSUBSCRIBE_LENGTH + 1 && data[at + UNSUBSCRIBE_LENGTH] == EXPIRED;
+    return (length == UNSUBSCRIBE_LENGTH + 1 && data[at + UNSUBSCRIBE_LENGTH] == EXPIRED)
+        || BlindExpiry.is(data, at, length);
   }
 
   public static byte[] respell(SubscriptionKey key, byte[] spellings) {

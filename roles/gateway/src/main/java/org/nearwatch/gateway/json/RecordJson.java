@@ -3,6 +3,7 @@ package org.nearwatch.gateway.json;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import org.nearwatch.core.record.BlindExpiry;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
@@ -20,10 +21,11 @@ public final class RecordJson {
   private RecordJson() {}
 
   /** Whether {@link #feed} shows a record. The others are the cluster's own. */
-  public static boolean isShown(byte[] record, int at) {
+  public static boolean isShown(byte[] record, int at, int length) {
     return Records.isPostOrRemove(record, at)
         || Records.kind(record, at) == Records.SUBSCRIBE
-        || Records.kind(record, at) == Records.UNSUBSCRIBE;
+        || (Records.kind(record, at) == Records.UNSUBSCRIBE
+            && !BlindExpiry.isRepeat(record, at, length));
   }
 
   /** A line for each of the first {@code limit} records after a position that are shown. */
@@ -33,7 +35,7 @@ public final class RecordJson {
     for (Tick tick : ticks) {
       tick.forEach(
           (position, record, at, length) -> {
-            if (position > after && isShown(record, at) && left[0]-- > 0) {
+            if (position > after && isShown(record, at, length) && left[0]-- > 0) {
               feedLine(out, seal, position, record, at, length);
             }
           });
@@ -53,6 +55,9 @@ public final class RecordJson {
           .raw(",\"post\":")
           .number(Removal.post(record, at));
       out.raw(",\"reason\":").string(Removal.reason(record, at).name().toLowerCase(Locale.ROOT));
+    } else if (BlindExpiry.is(record, at, length)) {
+      out.raw("{\"op\":\"unsubscribe\",\"id\":\"\",\"position\":").number(position);
+      out.raw(",\"subscribe\":").number(Records.target(record, at));
     } else {
       out.raw(kind == Records.SUBSCRIBE ? "{\"op\":\"subscribe\"" : "{\"op\":\"unsubscribe\"");
       out.raw(",\"id\":\"").raw(seal.idOf(Records.key(record, at, position)));

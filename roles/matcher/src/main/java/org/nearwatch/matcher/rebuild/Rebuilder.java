@@ -19,6 +19,7 @@ import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.plan.Rescue;
 import org.nearwatch.core.plan.Step;
+import org.nearwatch.core.record.BlindExpiry;
 import org.nearwatch.core.record.Phrases;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
@@ -329,13 +330,15 @@ public final class Rebuilder {
       return batch.kind(record) == Records.SUBSCRIBE
           || batch.kind(record) == Records.RESPELL
           || batch.kind(record) == Records.REVISE
-          || batch.kind(record) == Records.UNSUBSCRIBE;
+          || (batch.kind(record) == Records.UNSUBSCRIBE
+              && !BlindExpiry.is(batch.array(record), batch.offset(record), batch.length(record)));
     }
 
     private boolean isFor(Group group, int record) {
       return switch (batch.kind(record)) {
         case Records.WIDEN, Records.FILL, Records.SLEEP, Records.KEEP ->
             Records.group(batch.array(record), batch.offset(record)) == group.id();
+        case Records.UNSUBSCRIBE -> true;
         default -> batch.isPostOrRemove(record);
       };
     }

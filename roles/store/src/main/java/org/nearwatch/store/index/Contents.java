@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.plan.Extent;
 import org.nearwatch.core.plan.Losses;
+import org.nearwatch.core.record.BlindExpiry;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Renewal;
@@ -316,7 +317,8 @@ public final class Contents {
     }
   }
 
-  private void removeSubscribe(long position) throws IOException {
+  /** The same by its position alone. */
+  public void removeSubscribe(long position) throws IOException {
     Renewals.Found revision = renewals.of(position);
     remove(Records.SUBSCRIBE, position, () -> {});
     end(revision);
@@ -412,7 +414,8 @@ public final class Contents {
 
   /**
    * Gives the live posts and subscribes whose expiry is no later than a time of day, for as long as
-   * the visitor says true, and says whether it always did. A damaged one holds up no others.
+   * the visitor says true, and says whether it always did. A damaged one holds up no others. For
+   * one that no node can read it gives a {@link StandIn}, or the {@link BlindExpiry} itself.
    */
   public boolean visitExpired(long wallMillis, Predicate<Stored> visitor) throws IOException {
     return visitExpired(Long.MIN_VALUE, wallMillis, visitor);
@@ -455,7 +458,11 @@ public final class Contents {
     if (record != null) {
       return new Stored(run.position(doc), record);
     }
-    return run.kind(doc) == Records.POST ? standInAt(run.position(doc)) : null;
+    long position = run.position(doc);
+    if (run.kind(doc) == Records.SUBSCRIBE) {
+      return isScarred.test(position) ? new Stored(position, BlindExpiry.of(position)) : null;
+    }
+    return standInAt(position);
   }
 
   private @Nullable Stored postIfSound(long position) throws IOException {

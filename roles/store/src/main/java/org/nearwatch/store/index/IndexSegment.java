@@ -302,7 +302,7 @@ final class IndexSegment extends Run {
 
   @Override
   void visit(Key key, long least, long after, long most, Visitor visitor) throws IOException {
-    if (key != Key.ID || least == Key.ALERTING) {
+    if (key == Key.ID ? least == Key.ALERTING : key != Key.EXPIRY) {
       requireAllSubscribes(key, least, most);
     }
     if (key == Key.ID && !ids.mayHave(least)) {
