@@ -108,7 +108,12 @@ class UnreadablePostsTest {
     long expiry = bazaar.world.wallMillis() + 90_000;
     byte[] record =
         Records.subscribe(
-            7, 7, 1, "lamp".getBytes(UTF_8), SubscribeFacts.plain(1, true, 1), SPOILT.getBytes(UTF_8));
+            7,
+            7,
+            1,
+            "lamp".getBytes(UTF_8),
+            SubscribeFacts.plain(1, true, 1),
+            SPOILT.getBytes(UTF_8));
     bazaar.awaitTrimmed(next);
     Subscription spoilt =
         bazaar.feed.subscription(
