@@ -744,3 +744,4 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [market-with-sleep](market-with-sleep.md): The whole market with sleeping and the new postings: the door's wait halved, and the CPU hardly moved.
 - [bug-alert-reader-chases-trimming](bug-alert-reader-chases-trimming.md): The `oldest` of a 410 was trimmed before it was told.
 - [where-the-time-goes](where-the-time-goes.md): `market` at full size, phase by phase, beside what the hardware could do.
+- [single-server](single-server.md): Every role in one process: a log with no Raft, sockets in the folder, and what an idle JVM costs.

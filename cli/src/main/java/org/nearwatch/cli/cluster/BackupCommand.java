@@ -21,6 +21,7 @@ import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.raft.Seed;
 import org.nearwatch.runtime.Durably;
+import org.nearwatch.runtime.FolderSockets;
 import org.nearwatch.runtime.NodeRuntime;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -42,10 +43,11 @@ public final class BackupCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    ClusterFile description = ClusterFile.read(options.clusterFile);
+    ClusterFile description = ClusterFile.readEither(options.clusterFile);
     ClusterSpec cluster = description.toSpec();
     List<NodeSpec> logs = cluster.withRole(Role.LOG);
-    Keys keys = options.keys(cluster);
+    FolderSockets sockets = description.single() == null ? null : options.sockets(cluster);
+    Keys keys = sockets == null ? options.keys(cluster) : null;
     try (Stream<Path> present = Files.list(Durably.createPrivate(backup))) {
       if (present.anyMatch(entry -> !entry.endsWith("lost+found"))) {
         throw new IOException(backup + " is not empty; give each backup a folder of its own");
@@ -54,7 +56,7 @@ public final class BackupCommand implements Callable<Integer> {
     var result = new CompletableFuture<BackupRun.Result>();
     SortedMap<String, List<String>> nodes = new TreeMap<>();
     BackupRun.Result copied;
-    try (var runtime = new NodeRuntime(backup, keys, result::completeExceptionally)) {
+    try (var runtime = sockets == null ? new NodeRuntime(backup, keys, result::completeExceptionally) : NodeRuntime.inServer(backup, sockets, result::completeExceptionally)) {
       Env env = runtime.start(given -> given);
       runtime.start(_ -> new BackupRun(env, cluster, options.timeoutMillis(), result));
       copied = result.join();

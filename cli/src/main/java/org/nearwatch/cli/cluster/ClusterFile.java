@@ -36,9 +36,14 @@ import org.nearwatch.core.io.Address;
 import org.nearwatch.gateway.access.Origins;
 import org.nearwatch.runtime.Durably;
 
-/** The JSON description of a cluster. */
+/**
+ * The JSON description of a cluster.
+ *
+ * @param single in place of nodes, the address of a {@link SingleServer}'s API
+ */
 record ClusterFile(
     @Nullable Integer version,
+    @Nullable String single,
     @Nullable List<Entry> nodes,
     @Nullable Map<String, Long> settings,
     @Nullable List<String> origins) {
@@ -125,10 +130,26 @@ record ClusterFile(
   }
 
   ClusterFile(List<Entry> nodes, Map<String, Long> settings, List<String> origins) {
-    this(VERSION, nodes, new TreeMap<>(settings), origins);
+    this(VERSION, null, nodes, new TreeMap<>(settings), origins);
+  }
+
+  static ClusterFile ofSingle(Address api, Map<String, Long> settings, List<String> origins) {
+    return new ClusterFile(VERSION, api.authority(), null, new TreeMap<>(settings), origins);
   }
 
   static ClusterFile read(Path file) throws IOException {
+    ClusterFile read = readEither(file);
+    if (read.single() != null) {
+      throw new IOException(
+          file
+              + " is of a single server, which only `nearwatch up --single` runs. To make a cluster"
+              + " of it, restore its backup into one");
+    }
+    return read;
+  }
+
+  /** Reads the file of a cluster, or of a single server. */
+  static ClusterFile readEither(Path file) throws IOException {
     try {
       ClusterFile read = JSON.readValue(Files.readAllBytes(file), ClusterFile.class);
       if (read == null) {
@@ -193,11 +214,11 @@ record ClusterFile(
   }
 
   ClusterSpec toSpec() {
-    Settings parsed = Settings.DEFAULTS;
+    Settings parsed = single == null ? Settings.DEFAULTS : SingleServer.DEFAULTS;
     for (Map.Entry<String, Long> each : givenSettings().entrySet()) {
       parsed = parsed.with(Setting.labelled(each.getKey()), each.getValue());
     }
-    return new ClusterSpec(entries().stream().map(Entry::toSpec).toList(), parsed);
+    return new ClusterSpec(single == null ? entries().stream().map(Entry::toSpec).toList() : SingleServer.nodes(Address.parse(single).port()), parsed);
   }
 
   /** Throws unless nodes could run from this description. */
@@ -208,6 +229,12 @@ record ClusterFile(
               .formatted(version, VERSION));
     }
     ClusterSpec spec = toSpec();
+    var _ = new Origins(allowedOrigins(), false);
+    if (single != null && !entries().isEmpty()) {
+      throw new IllegalArgumentException("a file has either \"single\" or \"nodes\"");
+    } else if (single != null) {
+      return;
+    }
     int logs = spec.withRole(Role.LOG).size();
     if (logs != 3 && logs != 5) {
       throw new IllegalArgumentException("a cluster has 3 or 5 log nodes, got " + logs);
@@ -218,7 +245,6 @@ record ClusterFile(
           "post_lifetime_seconds needs a store, and this cluster lists no store nodes, so its posts"
               + " would never leave");
     }
-    var _ = new Origins(allowedOrigins(), false);
     Set<String> names = new HashSet<>();
     Set<Address> taken = new HashSet<>();
     for (NodeSpec node : spec.nodes()) {

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.Keys;
 import org.nearwatch.core.cluster.Role;
+import org.nearwatch.runtime.FolderSockets;
 import picocli.CommandLine.Option;
 
 /** The options of a command that copies a running cluster from its nodes. */
@@ -27,6 +28,13 @@ final class CopyOptions {
 
   @Nullable Keys keys(ClusterSpec cluster) throws IOException {
     return NodeCommand.keys(keysDir, cluster.withRole(Role.LOG).getFirst());
+  }
+
+  /** Those of the single server whose folder the description is in. */
+  FolderSockets sockets(ClusterSpec server) {
+    var sockets = new FolderSockets(clusterFile.resolveSibling(""));
+    server.nodes().forEach(node -> sockets.requireShort(node.address()));
+    return sockets;
   }
 
   long timeoutMillis() {

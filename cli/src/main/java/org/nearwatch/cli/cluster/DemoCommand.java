@@ -61,7 +61,7 @@ public final class DemoCommand implements Callable<Integer> {
     DemoTraffic traffic = new DemoTraffic(Nearwatch.at(url).connect());
     var buttons = new DemoButtons(traffic, processes, cluster.withRole(Role.MATCHER));
     Path gatewayDir = Files.createDirectory(dir.resolve(gateway.name()));
-    new Wiring(cluster, gateway, gatewayDir, null, List.of(), /* isTrial= */ true)
+    new Wiring(cluster, gateway, gatewayDir, null, List.of(), /* isTrial= */ true, null)
         .start(DemoCommand::stop, buttons);
     Machine.awaitHealthy(url, null, processes);
     System.out.println("ready " + url);

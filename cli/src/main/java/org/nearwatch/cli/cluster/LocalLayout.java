@@ -56,15 +56,16 @@ final class LocalLayout {
   List<String> origins = new ArrayList<>();
 
   boolean isGiven() {
-    return port != null
-        || logs != null
+    return port != null || countsNodes() || !settings.isEmpty() || !origins.isEmpty();
+  }
+
+  boolean countsNodes() {
+    return logs != null
         || matchers != null
         || routers != null
         || gateways != null
         || stores != null
-        || zones != null
-        || !settings.isEmpty()
-        || !origins.isEmpty();
+        || zones != null;
   }
 
   /** The cluster that goes on from whatever a folder holds. Nothing is written. */
@@ -73,6 +74,9 @@ final class LocalLayout {
     Path description = dir.resolve(DESCRIPTION);
     Path restored = dir.resolve(CarriedSettings.RESTORED);
     ClusterFile last = Files.exists(description) ? ClusterFile.read(description) : null;
+    if (last == null && found.names().equals(List.of("log-1", "matcher-1", "store-1"))) {
+      throw new IOException(dir + " was restored for a single server; start it with --single");
+    }
     if (Files.exists(restored)) {
       inherit(CarriedSettings.read(restored));
     } else if (last != null) {

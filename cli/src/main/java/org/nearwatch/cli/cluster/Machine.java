@@ -133,6 +133,18 @@ final class Machine {
 
   static void awaitHealthy(String url, @Nullable Path keysDir, NodeProcesses processes)
       throws IOException, InterruptedException {
+    Set<String> own =
+        processes.listings().stream().map(NodeProcesses.Listing::name).collect(toSet());
+    awaitHealthy(url, keysDir, own, processes::requireAlive);
+  }
+
+  /** Throws if a node has ended. */
+  interface LifeCheck {
+    void run() throws IOException;
+  }
+
+  static void awaitHealthy(String url, @Nullable Path keysDir, Set<String> own, LifeCheck life)
+      throws IOException, InterruptedException {
     Nearwatch.Builder settings = Nearwatch.at(url).patience(Duration.ZERO);
     if (keysDir != null) {
       Keys keys = new Keys(keysDir);
@@ -147,10 +159,10 @@ final class Machine {
     }
     try (Nearwatch client = settings.connect()) {
       long complainAt = System.nanoTime() + COMPLAIN_AFTER.toNanos();
-      for (String problem = problem(client, processes);
+      for (String problem = problem(client, own);
           problem != null;
-          problem = problem(client, processes)) {
-        processes.requireAlive();
+          problem = problem(client, own)) {
+        life.run();
         if (System.nanoTime() - complainAt > 0) {
           System.err.println("still waiting: " + problem);
           complainAt += COMPLAIN_AFTER.toNanos();
@@ -160,7 +172,7 @@ final class Machine {
     }
   }
 
-  private static @Nullable String problem(Nearwatch client, NodeProcesses processes)
+  private static @Nullable String problem(Nearwatch client, Set<String> own)
       throws InterruptedException {
     try {
       JsonNode cluster = client.call("GET", "/v1/cluster");
@@ -168,7 +180,7 @@ final class Machine {
         System.err.println(cluster.path("problems").path(0).asText());
         return null;
       }
-      return cluster.path("healthy").asBoolean() || lacksOnlyOthersNodes(cluster, processes)
+      return cluster.path("healthy").asBoolean() || lacksOnlyOthersNodes(cluster, own)
           ? null
           : String.join(
               "; ", cluster.path("problems").valueStream().map(JsonNode::asText).toList());
@@ -186,9 +198,7 @@ final class Machine {
   }
 
   /** A node that joined by its own options is not this command's to start, or to wait for. */
-  private static boolean lacksOnlyOthersNodes(JsonNode cluster, NodeProcesses processes) {
-    Set<String> own =
-        processes.listings().stream().map(NodeProcesses.Listing::name).collect(toSet());
+  private static boolean lacksOnlyOthersNodes(JsonNode cluster, Set<String> own) {
     List<JsonNode> nodes = cluster.path("nodes").valueStream().toList();
     List<JsonNode> unready =
         nodes.stream().filter(node -> !node.path("ready").asBoolean()).toList();

@@ -112,7 +112,7 @@ public final class NodeCommand implements Callable<Integer> {
     if (clusterFile == null) {
       cluster = new ClusterSpec(cluster.nodes(), LogSettings.await(cluster, self, dir, keys));
     }
-    new Wiring(cluster, self, dir, keys, file.allowedOrigins(), isTrial)
+    new Wiring(cluster, self, dir, keys, file.allowedOrigins(), isTrial, null)
         .start(NodeCommand::stop, null);
     // Every other end halts, and has given its reason.
     Runtime.getRuntime().addShutdownHook(new Thread(NodeCommand::saySignalled));
@@ -182,7 +182,7 @@ public final class NodeCommand implements Callable<Integer> {
   }
 
   /** Late results are allowed and wrong ones are not, so nothing runs on after a surprise. */
-  private static void stop(Throwable cause) {
+  static void stop(Throwable cause) {
     LoggerFactory.getLogger(NodeCommand.class).error("stopping: {}", cause.getMessage(), cause);
     Runtime.getRuntime().halt(BROKEN_INVARIANT);
   }

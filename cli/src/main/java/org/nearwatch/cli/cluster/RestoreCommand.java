@@ -70,6 +70,9 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "Restore only the nodes of --cluster that have this host.")
   @Nullable String host;
 
+  @Option(names = "--single", description = "Restore for `up --single`.")
+  boolean single;
+
   @Option(names = "--stores", description = "On loopback, how many store nodes (as in the backup).")
   @Nullable Integer stores;
 
@@ -320,7 +323,12 @@ public final class RestoreCommand implements Callable<Integer> {
   private ClusterSpec newCluster(BackupManifest manifest, Plan old, CarriedSettings carried)
       throws IOException {
     boolean counted = stores != null || matchers != null || logs != null;
-    if (clusterFile != null && host != null && !counted) {
+    if (single && (counted || clusterFile != null || host != null)) {
+      throw new IllegalArgumentException("--single takes no --cluster, --host or counts of nodes");
+    } else if (single) {
+      Address api = new Address("127.0.0.1", ClusterFile.DEFAULT_HTTP_PORT);
+      return ClusterFile.ofSingle(api, carried.settings(), carried.origins()).toSpec();
+    } else if (clusterFile != null && host != null && !counted) {
       ClusterSpec cluster = ClusterFile.read(clusterFile).toSpec();
       if (cluster.nodes().stream().noneMatch(node -> node.host().equals(host))) {
         throw new IllegalArgumentException(clusterFile + " has no node on the host " + host);
@@ -346,8 +354,13 @@ public final class RestoreCommand implements Callable<Integer> {
     var layout = new LocalLayout();
     layout.inherit(carried);
     layout.logs = Objects.requireNonNullElse(logs, old.withRole(Role.LOG).size() > 3 ? 5 : 3);
-    layout.stores = Objects.requireNonNullElse(stores, old.withRole(Role.STORE).size());
-    layout.matchers = Objects.requireNonNullElse(matchers, old.withRole(Role.MATCHER).size());
+    layout.stores = stores;
+    layout.matchers = matchers;
+    // A single server's counts would leave a cluster with one copy, so it gets those of `up`.
+    if (old.withRole(Role.LOG).size() != 1) {
+      layout.stores = Objects.requireNonNullElse(stores, old.withRole(Role.STORE).size());
+      layout.matchers = Objects.requireNonNullElse(matchers, old.withRole(Role.MATCHER).size());
+    }
     return layout.describe(null).toSpec();
   }
 }

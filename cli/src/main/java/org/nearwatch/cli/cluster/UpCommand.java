@@ -14,10 +14,16 @@ import picocli.CommandLine.Option;
     name = "up",
     sortOptions = false,
     description = {
-      "Start a cluster on loopback, or this machine's share of a larger one.",
-      "Each node is a process. Ctrl-C stops them all; the data stays in --dir."
+      "Start a single server, a cluster on loopback, or this machine's share of a larger one.",
+      "In a cluster each node is a process. Ctrl-C stops them all; the data stays in --dir."
     })
 public final class UpCommand implements Callable<Integer> {
+  @Option(names = "--single", description = "One process on one port, with one copy of the data.")
+  boolean single;
+
+  @Option(names = "--listen", paramLabel = "HOST", description = "With --single, the API's address (127.0.0.1).")
+  @Nullable String listen;
+
   @Option(names = "--dir", description = "The folder for data and logs (${DEFAULT-VALUE}).")
   Path dir = Path.of(".nearwatch");
 
@@ -34,7 +40,15 @@ public final class UpCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (cluster == null && host == null) {
+    if (single && (cluster != null || host != null || layout.countsNodes())) {
+      throw new IllegalArgumentException(
+          "--single has one node of each role, so it takes only --listen, --port, --dir, --keys, --set and --origin");
+    } else if (single) {
+      System.out.println("ready " + SingleServer.start(dir, layout, listen, keys));
+    } else if (listen != null) {
+      throw new IllegalArgumentException(
+          "--listen is only for --single; a cluster's addresses are in its --cluster file");
+    } else if (cluster == null && host == null) {
       System.out.println("ready " + Machine.startLocal(dir, layout, keys).getFirst());
     } else if (cluster == null || host == null || layout.isGiven()) {
       throw new IllegalArgumentException(

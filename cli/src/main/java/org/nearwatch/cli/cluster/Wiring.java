@@ -1,6 +1,7 @@
 package org.nearwatch.cli.cluster;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -18,6 +19,8 @@ import org.nearwatch.core.cluster.Node;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Readiness;
 import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.RoleHeap;
+import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.engine.EngineRehearsal;
 import org.nearwatch.engine.WarmUp;
@@ -26,12 +29,15 @@ import org.nearwatch.gateway.access.Certificates;
 import org.nearwatch.gateway.http.DemoControls;
 import org.nearwatch.gateway.http.HttpFront;
 import org.nearwatch.gateway.json.Resplitter;
+import org.nearwatch.log.LogNode;
+import org.nearwatch.log.SoleConsensus;
 import org.nearwatch.matcher.MatcherNode;
 import org.nearwatch.matcher.room.HeapShares;
 import org.nearwatch.planner.PlannerNode;
 import org.nearwatch.raft.RaftLogNode;
 import org.nearwatch.router.RouterNode;
 import org.nearwatch.router.RouterWarmUp;
+import org.nearwatch.runtime.FolderSockets;
 import org.nearwatch.runtime.Niceness;
 import org.nearwatch.runtime.NodeRuntime;
 import org.nearwatch.runtime.OwnerOnly;
@@ -44,6 +50,7 @@ import org.slf4j.LoggerFactory;
  * node must survive a crash; a gateway only answers what it owes first.
  *
  * @param isTrial whether it is of a cluster that was started with no cluster file and no keys
+ * @param home null unless it is one of a {@link SingleServer}'s nodes
  */
 record Wiring(
     ClusterSpec cluster,
@@ -51,27 +58,51 @@ record Wiring(
     Path dir,
     @Nullable Keys keys,
     List<String> origins,
-    boolean isTrial) {
+    boolean isTrial,
+    @Nullable Home home) {
+
+  /** Where a single server's nodes find each other, and where it serves the API. */
+  record Home(FolderSockets sockets, String apiHost) {}
+
+  /** Starts the node on a thread of its own. */
+  CompletableFuture<Void> startAside(Consumer<Throwable> fatal) {
+    return CompletableFuture.runAsync(
+        () -> {
+          try {
+            start(fatal, null);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        Thread.ofPlatform()::start);
+  }
 
   void start(Consumer<Throwable> fatal, @Nullable DemoControls demo) throws IOException {
     RestoreCommand.requireFinished(dir);
-    NodeRuntime runtime = new NodeRuntime(dir, keys, fatal);
+    NodeRuntime runtime = home == null ? new NodeRuntime(dir, keys, fatal) : NodeRuntime.inServer(dir, home.sockets(), fatal);
+    boolean usesRaft = self.role() == Role.LOG && home == null;
     runtime.expectLogNodes(cluster.logAddresses().size());
-    if (self.role() == Role.LOG) {
+    if (usesRaft) {
       RaftLogNode.requireReplayable(runtime.start(Env::disk), dir);
     }
     Instant certifiedUntil = keys == null ? null : Certificates.firstEnd(keys, self.role());
-    warmUp();
+    if (home == null) {
+      warmUp();
+    }
     LogAddresses logs = new LogAddresses(cluster);
     NameClaim claim = claimName(runtime, logs, fatal);
     boolean isNew = FolderOwner.claim(dir, self.name());
-    if (self.role() == Role.LOG) {
+    if (usesRaft) {
       RaftLogNode.unpackLibrariesIn(OwnerOnly.folder(RaftLogNode.ratisFolder(dir)));
     }
     Node node = runtime.start(env -> boot(logs.followedIn(env)));
     runtime.listen(self);
     if (node instanceof GatewayNode gateway) {
-      HttpFront front = new HttpFront(gateway, runtime::envOn, self, keys, origins, demo, isNew);
+      HttpFront.Warmth warmth =
+          demo != null || home != null
+              ? HttpFront.Warmth.NONE
+              : isNew && keys != null ? HttpFront.Warmth.FULL : HttpFront.Warmth.BY_NEED;
+      HttpFront front = new HttpFront(gateway, runtime::envOn, atApi(), keys, origins, demo, warmth);
       yieldCompiler();
       Runtime.getRuntime().addShutdownHook(new Thread(front::close));
     }
@@ -81,7 +112,14 @@ record Wiring(
             : withProbes(node, runtime, logs);
     // Last, so that the cluster never counts as healthy with a gateway that does not listen yet.
     runtime.start(env -> announce(probed, runtime, env, claim, logs, certifiedUntil));
-    LoggerFactory.getLogger(Wiring.class).info("{} listens on {}", self.name(), self.address());
+    if (home == null) {
+      LoggerFactory.getLogger(Wiring.class).info("{} listens on {}", self.name(), self.address());
+    }
+  }
+
+  private NodeSpec atApi() {
+    Address api = new Address(home == null ? self.address().host() : home.apiHost(), self.httpPort());
+    return new NodeSpec(self.name(), self.role(), self.host(), api, api.port());
   }
 
   private Node withProbes(Node node, NodeRuntime runtime, LogAddresses logs) throws IOException {
@@ -147,7 +185,7 @@ record Wiring(
 
   private Node boot(Env env) {
     return switch (self.role()) {
-      case LOG -> RaftLogNode.start(env, cluster, self, dir, keys);
+      case LOG -> home == null ? RaftLogNode.start(env, cluster, self, dir, keys) : new LogNode(env, cluster, self, replica -> new SoleConsensus(env, replica));
       case GATEWAY -> {
         GatewayNode gateway = new GatewayNode(env, cluster, self);
         if (isTrial) {
@@ -161,7 +199,7 @@ record Wiring(
               env,
               cluster,
               self,
-              HeapShares.of(Runtime.getRuntime().maxMemory()),
+              HeapShares.of(RoleHeap.bytes(Role.MATCHER)),
               new Resplitter());
       case PLANNER -> new PlannerNode(env, cluster, self);
       case STORE -> new StoreNode(env, cluster, self, new TodaysWords());
@@ -175,7 +213,7 @@ record Wiring(
       NameClaim claim,
       LogAddresses logs,
       @Nullable Instant certifiedUntil) {
-    Node measured = new ProcessFigures(node, env.loop(), dir);
+    Node measured = new ProcessFigures(node, env.loop(), dir, home == null || self.role() == Role.GATEWAY);
     String version =
         Objects.requireNonNullElse(Wiring.class.getPackage().getImplementationVersion(), "");
     claim.announce(

@@ -33,7 +33,7 @@ class RestoreCommandTest {
     Files.createDirectory(folder.resolve("restoring"));
     NodeSpec self = new NodeSpec("planner", Role.PLANNER, "a", new Address("127.0.0.1", 1), 0);
     var cluster = new ClusterSpec(List.of(self), Settings.DEFAULTS);
-    var wiring = new Wiring(cluster, self, folder, null, List.of(), /* isTrial= */ false);
+    var wiring = new Wiring(cluster, self, folder, null, List.of(), /* isTrial= */ false, null);
 
     assertThatThrownBy(() -> wiring.start(_ -> {}, null)).hasMessageContaining("did not finish");
     assertThat(folder.toFile().list()).as("so it can be run again").containsExactly("restoring");

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.RoleHeap;
 
 /**
  * Decides which ticks a matcher asks for. That is all the flow control that there is: a router
@@ -29,7 +31,7 @@ final class Window {
   private static final int LEAST_TICKS = 8;
 
   /** What all the tick messages may take. Those that can be applied at once may add half. */
-  private static final long MOST_BYTES = Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 8);
+  private static final long MOST_BYTES = Math.min(32 << 20, RoleHeap.bytes(Role.MATCHER) / 8);
 
   /** A step's bodies are all copied before the disk can hold the matcher back. */
   static final long STEP_BYTES = MOST_BYTES / 4;

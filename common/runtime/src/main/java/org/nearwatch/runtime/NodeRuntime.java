@@ -30,6 +30,7 @@ public final class NodeRuntime implements AutoCloseable {
   private final ClusterMembership membership;
   private final FolderDisk disk;
   private final @Nullable LinkSecurity security;
+  private final @Nullable FolderSockets sockets;
   private boolean deleting;
 
   /**
@@ -39,20 +40,28 @@ public final class NodeRuntime implements AutoCloseable {
    */
   public NodeRuntime(Path folder, @Nullable Keys keys, Consumer<Throwable> fatal)
       throws IOException {
-    this(security(keys), LevelMark.open(folder), new FolderDisk(folder), fatal);
+    this(security(keys), null, LevelMark.open(folder), new FolderDisk(folder), fatal);
+  }
+
+  /** The same, with links to the nodes of a single server. */
+  public static NodeRuntime inServer(Path folder, FolderSockets sockets, Consumer<Throwable> fatal)
+      throws IOException {
+    return new NodeRuntime(null, sockets, LevelMark.open(folder), new FolderDisk(folder), fatal);
   }
 
   private NodeRuntime(
       @Nullable LinkSecurity security,
+      @Nullable FolderSockets sockets,
       FormatLevel level,
       FolderDisk disk,
       Consumer<Throwable> fatal) {
     this.security = security;
+    this.sockets = sockets;
     this.level = level;
     this.disk = disk;
     membership = new ClusterMembership(level);
     loop = new EventLoopAdapter(fatal);
-    network = new TcpNetwork(loop, security, membership);
+    network = new TcpNetwork(loop, security, sockets, membership);
     loop.execute(() -> loop.every(DELETE_AGAIN_MILLIS, this::deleteAgain));
   }
 
@@ -60,7 +69,7 @@ public final class NodeRuntime implements AutoCloseable {
   public static NodeRuntime reading(Path folder, @Nullable Keys keys, Consumer<Throwable> fatal)
       throws IOException {
     return new NodeRuntime(
-        security(keys), FormatLevel.ofThisRelease(), FolderDisk.reading(folder), fatal);
+        security(keys), null, FormatLevel.ofThisRelease(), FolderDisk.reading(folder), fatal);
   }
 
   private static @Nullable LinkSecurity security(@Nullable Keys keys) throws IOException {
@@ -114,7 +123,7 @@ public final class NodeRuntime implements AutoCloseable {
   /** A world for logic on another event loop, which can dial but accepts no links. */
   public Env envOn(EventLoop other) {
     EventLoopAdapter adapter = new EventLoopAdapter(other, loop);
-    return new Env(adapter, new TcpNetwork(adapter, security, membership), disk, level);
+    return new Env(adapter, new TcpNetwork(adapter, security, sockets, membership), disk, level);
   }
 
   /** Starts to accept links for the services that the logic has registered. */
@@ -127,7 +136,7 @@ public final class NodeRuntime implements AutoCloseable {
     if (self.role() == Role.LOG) {
       membership.answerAs(self.name());
     }
-    listen(new InetSocketAddress(self.address().host(), self.address().port()));
+    network.listen(self.address());
   }
 
   /** The addresses that the logic has been calling in vain for some seconds. Ask on its loop. */

@@ -29,11 +29,14 @@ public final class ProcessFigures implements Node {
   private final Node role;
   private final Loop loop;
   private final Path folder;
+  private final boolean speaksForProcess;
   private long probedAtMillis;
   private long stalls;
   private long stalledMillis;
 
-  public ProcessFigures(Node role, Loop loop, Path folder) {
+  /** Of several nodes in one process, just one speaks for it, so that sums are right. */
+  public ProcessFigures(Node role, Loop loop, Path folder, boolean speaksForProcess) {
+    this.speaksForProcess = speaksForProcess;
     this.role = role;
     this.loop = loop;
     this.folder = folder;
@@ -53,6 +56,19 @@ public final class ProcessFigures implements Node {
   @Override
   public void report(NodeStatus.Builder status) {
     role.report(status);
+    status
+        .figure(Signal.UPTIME_SECONDS, ManagementFactory.getRuntimeMXBean().getUptime() / 1e3)
+        .figure(Signal.MACHINE_CORES, machineCores)
+        .figure(Signal.LOOP_CPU_SECONDS_TOTAL, loop.cpuNanos() / 1e9)
+        .figure("loop_stalls_total", stalls)
+        .figure("loop_stalled_seconds_total", stalledMillis / 1e3)
+        .figure("disk_free_bytes", folder.toFile().getUsableSpace());
+    if (speaksForProcess) {
+      reportProcess(status);
+    }
+  }
+
+  private void reportProcess(NodeStatus.Builder status) {
     long pausedMillis =
         ManagementFactory.getGarbageCollectorMXBeans().stream()
             .filter(collector -> !collector.getName().contains("Cycles"))
@@ -65,15 +81,9 @@ public final class ProcessFigures implements Node {
             .mapToLong(usage -> usage.getUsed())
             .sum();
     status
-        .figure(Signal.UPTIME_SECONDS, ManagementFactory.getRuntimeMXBean().getUptime() / 1e3)
         .figure(Signal.CPU_SECONDS_TOTAL, system.getProcessCpuTime() / 1e9)
-        .figure(Signal.MACHINE_CORES, machineCores)
-        .figure(Signal.LOOP_CPU_SECONDS_TOTAL, loop.cpuNanos() / 1e9)
-        .figure("loop_stalls_total", stalls)
-        .figure("loop_stalled_seconds_total", stalledMillis / 1e3)
         .figure("gc_pause_seconds_total", pausedMillis / 1e3)
         .figure("heap_bytes", heapBytes)
-        .figure("heap_limit_bytes", Runtime.getRuntime().maxMemory())
-        .figure("disk_free_bytes", folder.toFile().getUsableSpace());
+        .figure("heap_limit_bytes", Runtime.getRuntime().maxMemory());
   }
 }

@@ -7,13 +7,18 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.socket.nio.NioDomainSocketChannel;
+import io.netty.channel.socket.nio.NioServerDomainSocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.net.UnixDomainSocketAddress;
 import java.net.UnknownHostException;
+import java.nio.file.Files;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -31,7 +36,10 @@ import org.nearwatch.core.io.Network;
 import org.nearwatch.core.io.Services;
 import org.nearwatch.core.wire.Format;
 
-/** A {@link Network} with one TCP connection for each link, all on the node's loop. */
+/**
+ * A {@link Network} with one connection for each link, all on the node's loop. They are TCP, unless
+ * it is given {@link FolderSockets}.
+ */
 final class TcpNetwork implements Network {
   private static final WriteBufferWaterMark WATER_MARK =
       new WriteBufferWaterMark(Link.WRITABLE_BYTES / 2, Link.WRITABLE_BYTES);
@@ -45,6 +53,7 @@ final class TcpNetwork implements Network {
 
   private final EventLoopAdapter loop;
   private final @Nullable LinkSecurity security;
+  private final @Nullable FolderSockets sockets;
   private final Services services = new Services();
   private final ClusterMembership membership;
   private final Warnings warnings;
@@ -55,7 +64,8 @@ final class TcpNetwork implements Network {
 
   private record Dialled(Address address, InetAddress found) {}
 
-  TcpNetwork(EventLoopAdapter loop, @Nullable LinkSecurity security, ClusterMembership membership) {
+  TcpNetwork(EventLoopAdapter loop, @Nullable LinkSecurity security, @Nullable FolderSockets sockets, ClusterMembership membership) {
+    this.sockets = sockets;
     this.membership = membership;
     this.loop = loop;
     this.security = security;
@@ -80,24 +90,47 @@ final class TcpNetwork implements Network {
     return calls.unanswered();
   }
 
+  /** Only the node that has locked its folder may call this, since it replaces the socket. */
+  void listen(Address own) throws IOException {
+    if (sockets == null) {
+      listen(new InetSocketAddress(own.host(), own.port()));
+      return;
+    }
+    UnixDomainSocketAddress socket = sockets.locate(own);
+    OwnerOnly.folder(socket.getPath().resolveSibling(""));
+    Files.deleteIfExists(socket.getPath());
+    ChannelFuture bound =
+        bind(new ServerBootstrap().channel(NioServerDomainSocketChannel.class), socket);
+    if (!bound.isSuccess()) {
+      throw new IOException(
+          "cannot listen on %s: %s".formatted(socket, bound.cause().getMessage()), bound.cause());
+    }
+  }
+
+  private ChannelFuture bind(ServerBootstrap server, SocketAddress address) {
+    return server
+        .group(loop.netty())
+        .childHandler(
+            new ChannelInitializer<>() {
+              @Override
+              protected void initChannel(Channel channel) {
+                attach(channel, TcpLink.accepted(loop, warnings, membership, services));
+                if (security != null) {
+                  security.secureAccepted(channel);
+                }
+              }
+            })
+        .bind(address)
+        .awaitUninterruptibly();
+  }
+
   void listen(InetSocketAddress address) throws IOException {
     ChannelFuture bound =
-        new ServerBootstrap()
-            .group(loop.netty())
-            .channel(NioServerSocketChannel.class)
-            .option(ChannelOption.SO_REUSEADDR, true)
-            .childHandler(
-                new ChannelInitializer<>() {
-                  @Override
-                  protected void initChannel(Channel channel) {
-                    attach(channel, TcpLink.accepted(loop, warnings, membership, services));
-                    if (security != null) {
-                      security.secureAccepted(channel);
-                    }
-                  }
-                })
-            .bind(address)
-            .awaitUninterruptibly();
+        bind(
+            new ServerBootstrap()
+                .channel(NioServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true),
+            address);
     if (!bound.isSuccess()) {
       String found = address.isUnresolved() ? "unknown" : address.getAddress().getHostAddress();
       String meaning =
@@ -114,7 +147,12 @@ final class TcpNetwork implements Network {
   public Link connect(Address address, Format service, LinkHandler handler) {
     TcpLink link = TcpLink.dialled(loop, warnings, membership, address, service, handler);
     calls.add(address, link);
-    resolve(address, link);
+    if (sockets == null) {
+      resolve(address, link);
+    } else {
+      SocketAddress socket = sockets.locate(address);
+      loop.execute(() -> dial(new Bootstrap().channel(NioDomainSocketChannel.class), socket, link));
+    }
     return link;
   }
 
@@ -157,17 +195,21 @@ final class TcpNetwork implements Network {
       link.fail();
     } else if (before == null) {
       dialled.put(link, new Dialled(address, found.getFirst()));
-      dial(new InetSocketAddress(found.getFirst(), address.port()), link);
+      dial(
+          new Bootstrap().channel(NioSocketChannel.class).option(ChannelOption.SO_REUSEADDR, true),
+          new InetSocketAddress(found.getFirst(), address.port()),
+          link);
     } else if (!found.isEmpty() && !found.contains(before.found())) {
       link.fail();
     }
   }
 
-  private void dial(InetSocketAddress address, TcpLink link) {
-    new Bootstrap()
+  private void dial(Bootstrap client, SocketAddress address, TcpLink link) {
+    if (link.isClosed()) {
+      return;
+    }
+    client
         .group(loop.netty())
-        .channel(NioSocketChannel.class)
-        .option(ChannelOption.SO_REUSEADDR, true)
         .handler(
             new ChannelInitializer<>() {
               @Override

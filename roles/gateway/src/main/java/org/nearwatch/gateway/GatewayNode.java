@@ -23,6 +23,7 @@ import org.nearwatch.core.cluster.Node;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.RoleHeap;
 import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.cluster.RosterClient;
 import org.nearwatch.core.cluster.TimeOfDay;
@@ -124,7 +125,7 @@ public final class GatewayNode implements Node {
 
   /** Starts a gateway whose reads and watches may fill part of this process's heap. */
   public GatewayNode(Env env, ClusterSpec cluster, NodeSpec self) {
-    this(env, cluster, self, limitsForHeap(Runtime.getRuntime().maxMemory()));
+    this(env, cluster, self, limitsForHeap(RoleHeap.bytes(Role.GATEWAY)));
   }
 
   public GatewayNode(Env env, ClusterSpec cluster, NodeSpec self, DeliveryLimits limits) {
@@ -399,14 +400,14 @@ public final class GatewayNode implements Node {
     Trunks.Berth channels = trunks.lendTo(env);
     var alerts =
         new AlertClient(
-            env, alertReaders.streams, alertReaders::oldest, Runtime.getRuntime().maxMemory());
+            env, alertReaders.streams, alertReaders::oldest, RoleHeap.bytes(Role.GATEWAY));
     Streamer streamer =
         new Streamer(
             env.loop(),
             loop,
             done -> floor(/* urgent= */ true, done),
             () -> new DeliveryClient(channels, seat, limits.sharedBy(threads), watches),
-            new ChangeClient(env, changeStreams, Runtime.getRuntime().maxMemory()),
+            new ChangeClient(env, changeStreams, RoleHeap.bytes(Role.GATEWAY)),
             alerts);
     loop.execute(
         () -> {

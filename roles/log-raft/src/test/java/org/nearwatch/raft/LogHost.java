@@ -46,7 +46,7 @@ final class LogHost implements Closeable {
             env -> {
               RaftLogNode started =
                   RaftLogNode.start(withFaults(mishaps.wrap(env)), spec, self, folder, keys);
-              Node timed = new ProcessFigures(started, env.loop(), folder);
+              Node timed = new ProcessFigures(started, env.loop(), folder, true);
               env.network().serve(STATUS, _ -> (link, _) -> tell(link, self, timed));
               PresenceReporter.start(env, spec, self, started);
               return started;

@@ -1,12 +1,15 @@
 package org.nearwatch.log;
 
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.RoleHeap;
+
 /**
  * How a log node divides its heap among the places where a write waits. Each has its full size from
  * 768 MiB on. Together they take about a third of a smaller heap, but up to twice that in G1's
  * regions. The rows of retry keys go by {@code retry_window_positions} instead.
  */
 public final class LogHeap {
-  private static final long BYTES = Runtime.getRuntime().maxMemory();
+  private static final long BYTES = RoleHeap.bytes(Role.LOG);
   private static final long MIB = 1 << 20;
 
   /** A second at 360,000 posts, so what is taken is answered before its writer gives up. */

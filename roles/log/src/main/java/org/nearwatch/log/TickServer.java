@@ -3,6 +3,8 @@ package org.nearwatch.log;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.RoleHeap;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.record.Tick;
@@ -18,7 +20,7 @@ final class TickServer {
    * small heap needs its room for the entries that are being written.
    */
   private static final long RECENT_BYTES =
-      Math.min(12 << 20, Runtime.getRuntime().maxMemory() / 128);
+      Math.min(12 << 20, RoleHeap.bytes(Role.LOG) / 128);
 
   /** Keeps the number of small ticks that are remembered to about a thousand. */
   private static final int TICK_OVERHEAD_BYTES = 8 << 10;

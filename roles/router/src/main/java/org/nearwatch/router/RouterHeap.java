@@ -1,12 +1,15 @@
 package org.nearwatch.router;
 
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.RoleHeap;
+
 /**
  * How a router divides its heap. The table may take half. It can outgrow that with no subscribe, as
  * when groups are split, and then the kept ticks give way. The rest is for the tick in hand,
  * summaries that are being gathered, messages and garbage.
  */
 record RouterHeap(long bytes) {
-  static final RouterHeap OWN = new RouterHeap(Runtime.getRuntime().maxMemory());
+  static final RouterHeap OWN = new RouterHeap(RoleHeap.bytes(Role.ROUTER));
 
   /** The table and the kept ticks together. */
   private static final double HELD = 0.6;

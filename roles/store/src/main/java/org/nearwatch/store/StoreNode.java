@@ -11,6 +11,8 @@ import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.Node;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.RoleHeap;
 import org.nearwatch.core.cluster.RosterClient;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Plan;
@@ -61,7 +63,7 @@ public final class StoreNode implements Node {
         cluster,
         self,
         speller,
-        shards -> StoreSizes.of(Runtime.getRuntime().maxMemory(), shards));
+        shards -> StoreSizes.of(RoleHeap.bytes(Role.STORE), shards));
   }
 
   /** {@code sizes} is given the number of shards. */
@@ -78,7 +80,7 @@ public final class StoreNode implements Node {
     server =
         new StoreServer(
             env, copies, () -> parts == null ? Long.MIN_VALUE : parts.sweeper.overdueMillis());
-    alerts = new AlertKeeper(env, cluster, copies, Runtime.getRuntime().maxMemory());
+    alerts = new AlertKeeper(env, cluster, copies, RoleHeap.bytes(Role.STORE));
     rosters = new RosterClient(env, cluster);
     reworder = new Reworder(env, cluster.logAddresses(), rosters, copies, speller);
     env.network().serve(Testimony.SERVICE, _ -> new Witness(env, copies));

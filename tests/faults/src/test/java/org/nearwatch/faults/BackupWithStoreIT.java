@@ -143,7 +143,7 @@ class BackupWithStoreIT {
     return new Cluster(dir, Cluster.PORT, layout, 256, null);
   }
 
-  private static void assertGoesOn(Cluster cluster, Ledger ledger, Phrases phrases)
+  static void assertGoesOn(Cluster cluster, Ledger ledger, Phrases phrases)
       throws Exception {
     cluster.awaitHealthy();
     ledger.assertStore(cluster);

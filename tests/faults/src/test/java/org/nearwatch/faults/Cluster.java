@@ -55,6 +55,11 @@ final class Cluster implements AutoCloseable {
     return new Cluster(Programs.freshFolder(name), PORT, options, 256, null);
   }
 
+  /** Starts {@code up --single}, whose nodes have no processes of their own. */
+  static Cluster single(Path dir, String options) throws Exception {
+    return new Cluster(dir, PORT, "--single " + options, "-Xmx512m", null);
+  }
+
   /** Starts the package in another folder. */
   static Cluster ofRelease(Path release, String name, String options) throws Exception {
     Path dir = Programs.freshFolder(name);
@@ -145,7 +150,9 @@ final class Cluster implements AutoCloseable {
     Path lock = Path.of(System.getProperty("java.io.tmpdir"), "nearwatch-faults-" + port + ".lock");
     portLock = FileChannel.open(lock, CREATE, WRITE);
     var _ = portLock.lock();
-    List<String> arguments = new ArrayList<>(List.of("up", "--dir=" + dir));
+    // The paths of a single server's sockets must be short.
+    boolean isSingle = layout.contains("--single");
+    List<String> arguments = new ArrayList<>(List.of("up", "--dir=" + (isSingle ? "." : dir)));
     arguments.addAll(layout);
     if (keys != null) {
       arguments.add("--keys=" + keys);
@@ -153,21 +160,34 @@ final class Cluster implements AutoCloseable {
     Path output = dir.resolve("up.log");
     ProcessBuilder command = Programs.nearwatch(release, arguments).redirectOutput(output.toFile());
     command.environment().put("NEARWATCH_JAVA_OPTS", jvm);
-    up = command.start();
+    up = command.directory(isSingle ? dir.toFile() : null).start();
     Runtime.getRuntime().addShutdownHook(atExit);
     try {
       await("up to be ready", () -> !up.isAlive() || Files.readString(output).contains(ready));
       assertThat(output).content().contains(ready);
-      JsonNode manifest = ApiJson.parse(Files.readString(dir.resolve("cluster.json")));
-      for (JsonNode listing : manifest.required("nodes")) {
-        nodes.add(new NodeProcess(listing));
+      if (isSingle) {
+        urls.add(URI.create((keys == null ? "http" : "https") + "://127.0.0.1:" + port));
+      } else {
+        readManifest();
       }
-      manifest.required("gateways").forEach(url -> urls.add(URI.create(url.asText())));
       gateways = connect();
     } catch (Exception | AssertionError e) {
       stop();
       throw e;
     }
+  }
+
+  private void readManifest() throws IOException {
+    JsonNode manifest = ApiJson.parse(Files.readString(dir.resolve("cluster.json")));
+    for (JsonNode listing : manifest.required("nodes")) {
+      nodes.add(new NodeProcess(listing));
+    }
+    manifest.required("gateways").forEach(url -> urls.add(URI.create(url.asText())));
+  }
+
+  /** That of {@code up} itself. */
+  ProcessHandle process() {
+    return up.toHandle();
   }
 
   RandomGateways connect() throws Exception {

@@ -45,6 +45,11 @@ final class Programs {
     return run(new ProcessBuilder(Stream.of(command).map(Object::toString).toList()));
   }
 
+  static boolean succeeds(Object... command) throws IOException, InterruptedException {
+    var builder = new ProcessBuilder(Stream.of(command).map(Object::toString).toList());
+    return builder.start().waitFor() == 0;
+  }
+
   static String run(ProcessBuilder command) throws IOException, InterruptedException {
     Process process = command.redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);

@@ -20,10 +20,11 @@ class ReadmeIT {
   void theWalkThroughWorksFromThePackageInAPathWithASpace() throws Exception {
     assertThat(Programs.HOME.toString()).contains(" ");
     String section = section("A first subscription");
+    assertThat(section).contains("`bin/nearwatch up --single`");
     List<String> blocks = blocks(section);
     assertThat(blocks).as("subscribe; post and read; watch").hasSize(3);
 
-    try (var cluster = Cluster.start("read me", "--matchers 2")) {
+    try (var cluster = Cluster.single(Programs.freshFolder("read me"), "")) {
       String printed = Programs.run(shell("exec 2>/dev/null\n" + blocks.get(0) + blocks.get(1)));
       List<JsonNode> reads =
           printed.lines().filter(line -> line.contains("\"since\"")).map(ApiJson::parse).toList();
@@ -53,7 +54,7 @@ class ReadmeIT {
           watching.destroyForcibly();
         }
       }
-      assertThat(Programs.run(shell("bin/nearwatch status"))).contains("matcher-2");
+      assertThat(Programs.run(shell("bin/nearwatch status"))).contains("there is one copy");
     }
   }
 

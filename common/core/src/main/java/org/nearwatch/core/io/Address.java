@@ -9,11 +9,23 @@ public record Address(String host, int port) {
   /** Neither a host's name nor its number, so a call to it fails without a packet being sent. */
   public static final Address NOWHERE = new Address("[unknown]", 1);
 
+  private static final String SOCKETS = "sockets/";
+
   public Address {
     if (host.isBlank() || port < 1 || port > 65_535) {
       throw new IllegalArgumentException(
           "an address needs a host and a port from 1 to 65535, got " + host + ":" + port);
     }
+  }
+
+  /** Of a node in a single server. No host can have this name. */
+  public static Address ofSocket(String node) {
+    return new Address(SOCKETS + node, 1);
+  }
+
+  /** Whether its host is the path of a Unix socket, within a single server's folder. */
+  public boolean isSocket() {
+    return host.startsWith(SOCKETS);
   }
 
   /** Reads {@code host:port}. An IPv6 address may be in brackets. */
@@ -54,6 +66,6 @@ public record Address(String host, int port) {
 
   @Override
   public String toString() {
-    return host + ":" + port;
+    return isSocket() ? host : host + ":" + port;
   }
 }

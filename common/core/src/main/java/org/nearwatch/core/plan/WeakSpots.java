@@ -53,6 +53,11 @@ public final class WeakSpots {
 
   /** All of them, as they will be once the nodes that are draining have stopped. */
   public static List<String> warnings(Plan plan) {
+    if (plan.withRole(Role.STORE).stream().anyMatch(store -> store.node().address().isSocket())) {
+      return List.of(
+          "this is a single server, so there is one copy of the data: it survives a crash or a"
+              + " power cut, but not the loss of its disk. Take backups");
+    }
     return find(plan, member -> member.node().role() == Role.LOG || !member.draining()).stream()
         .map(Spot::warning)
         .toList();

@@ -2,6 +2,8 @@ package org.nearwatch.gateway.http;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.RoleHeap;
 
 /**
  * How much a server takes on before it answers 429.
@@ -17,7 +19,7 @@ record Capacity(int connections, long requestBytes, long unsentBytes) {
     long files =
         ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
             .getMaxFileDescriptorCount();
-    return of(Runtime.getRuntime().maxMemory(), files);
+    return of(RoleHeap.bytes(Role.GATEWAY), files);
   }
 
   /**

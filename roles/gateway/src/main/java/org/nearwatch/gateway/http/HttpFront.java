@@ -63,7 +63,7 @@ public final class HttpFront implements AutoCloseable {
   private static final int LOOPS = Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, 8);
 
   /** How far a gateway warms up before it listens. */
-  enum Warmth {
+  public enum Warmth {
     NONE,
     /** Only briefly unless another gateway serves meanwhile. See journal/warm-starts.md. */
     BY_NEED,
@@ -95,14 +95,13 @@ public final class HttpFront implements AutoCloseable {
   private volatile boolean stopping;
 
   /**
-   * Listens on the node's interface and HTTP port. Except in the demo it first warms up, since it
+   * Listens on the node's interface and HTTP port. In a cluster it first warms up, since it
    * gets its full share of the load the moment that it is ready.
    *
    * @param envs gives the clock and network of an event loop, and is called on it
    * @param keys turn on TLS and tokens; without them only loopback is served
    * @param allowedOrigins web origins that may call, besides the gateway's own
    * @param demo null except in the demo
-   * @param isNew the node has not run in its folder before
    */
   public HttpFront(
       GatewayNode node,
@@ -111,7 +110,7 @@ public final class HttpFront implements AutoCloseable {
       @Nullable Keys keys,
       List<String> allowedOrigins,
       @Nullable DemoControls demo,
-      boolean isNew)
+      Warmth warmth)
       throws IOException {
     this(
         node,
@@ -122,7 +121,7 @@ public final class HttpFront implements AutoCloseable {
         demo,
         Capacity.ofThisProcess(),
         new HandshakeThreads(Math.ceilDiv(LOOPS, 2), threads("http-handshake")),
-        demo != null ? Warmth.NONE : isNew && keys != null ? Warmth.FULL : Warmth.BY_NEED);
+        warmth);
   }
 
   HttpFront(

@@ -316,7 +316,7 @@ class SecurityTest {
   @Test
   void withoutKeysItWillNotListenOffLoopback() {
     var everywhere = new NodeSpec("g", Role.GATEWAY, "g", new Address("0.0.0.0", 7000), 0);
-    assertThatThrownBy(() -> new HttpFront(null, null, everywhere, null, List.of(), null, false))
+    assertThatThrownBy(() -> new HttpFront(null, null, everywhere, null, List.of(), null, HttpFront.Warmth.BY_NEED))
         .hasMessageContaining("only on loopback");
   }
 

@@ -1,0 +1,181 @@
+package org.nearwatch.log;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.io.Disk;
+import org.nearwatch.core.io.DiskFile;
+import org.nearwatch.core.wire.Bytes;
+import org.nearwatch.core.wire.Format;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+
+/**
+ * The entries of a {@link SoleConsensus}, on its disk. Every call blocks, and they are made one at
+ * a time.
+ *
+ * <pre>
+ *   entries-INDEX  frames, from that entry on
+ *   frame          length:4, the body's checksum:4, a checksum of those and the frame's offset:4, body
+ *   body           format, then a list of: term, index, entry
+ * </pre>
+ */
+final class EntryFiles {
+  /*
+   * A frame is synced before the next is begun, and a file is never appended to after a restart or
+   * a failure. So a power cut can tear only a file's last frame, which nobody has heard of. Reading
+   * steps over whatever is unsound. Damage to an entry that counts shows as a gap before the next.
+   */
+
+  static final String PREFIX = "entries-";
+
+  private static final Format FORMAT = new Format("sole-entries", 1);
+  private static final int HEAD_BYTES = 12;
+
+  /** A start reads each whole. */
+  private static final long FILE_BYTES = 8 << 20;
+
+  record Kept(LogPoint point, byte[] entry) {}
+
+  private final Disk disk;
+
+  /** The last entry of each file, by its first. */
+  private final NavigableMap<Long, Long> files = new TreeMap<>();
+
+  private @Nullable DiskFile open;
+
+  EntryFiles(Disk disk) {
+    this.disk = disk;
+  }
+
+  /** The entry that each file begins with, in order. */
+  List<Long> starts() throws IOException {
+    return disk.list().stream()
+        .filter(name -> name.matches(PREFIX + "\\d{19}"))
+        .map(name -> Long.parseLong(name.substring(PREFIX.length())))
+        .toList();
+  }
+
+  /** The sound entries past an index. A crash may have left some unsynced, so it syncs them. */
+  List<Kept> readAfter(long index) throws IOException {
+    List<Kept> found = new ArrayList<>();
+    for (long start : starts()) {
+      try (DiskFile file = disk.open(name(start))) {
+        file.sync();
+      }
+      files.put(start, start - 1);
+      for (Kept each : entriesIn(disk.readAll(name(start)))) {
+        files.put(start, each.point().index());
+        if (each.point().index() > index) {
+          found.add(each);
+        }
+      }
+    }
+    disk.syncNames();
+    return found;
+  }
+
+  private static List<Kept> entriesIn(byte[] file) {
+    List<Kept> entries = new ArrayList<>();
+    for (long next = 0; next + HEAD_BYTES <= file.length; ) {
+      int at = (int) next;
+      int length = Bytes.getInt(file, at);
+      if (length <= 0 || Bytes.getInt(file, at + 8) != headChecksum(file, at, at)) {
+        next++;
+        continue;
+      }
+      next += HEAD_BYTES + (long) length;
+      if (next <= file.length
+          && Bytes.getInt(file, at + 4) == Bytes.checksum(file, at + HEAD_BYTES, length)) {
+        WireReader body = new WireReader(file, at + HEAD_BYTES, length);
+        FORMAT.expect(body);
+        entries.addAll(body.list(in -> new Kept(LogPoint.read(in), in.bytes())));
+      }
+    }
+    return entries;
+  }
+
+  private static int headChecksum(byte[] data, int at, long offset) {
+    return Bytes.checksum(data, at, 8) ^ (int) offset;
+  }
+
+  /** Begins the file for the entries from this one on, of which none may have been kept yet. */
+  DiskFile begin(long index) throws IOException {
+    closeFile();
+    DiskFile file = disk.open(name(index));
+    files.put(index, index - 1);
+    try {
+      file.truncate(0);
+      disk.syncNames();
+    } catch (IOException e) {
+      file.close();
+      throw e;
+    }
+    open = file;
+    return file;
+  }
+
+  /** Makes entries durable. After a failure, give the same ones again, with any that follow. */
+  void append(List<Kept> entries) throws IOException {
+    DiskFile file = open;
+    if (file == null || file.size() >= FILE_BYTES) {
+      file = begin(entries.getFirst().point().index());
+    }
+    WireWriter frame = new WireWriter();
+    frame.reserve(HEAD_BYTES);
+    FORMAT
+        .write(frame)
+        .list(
+            entries,
+            (each, out) -> {
+              each.point().write(out);
+              out.bytes(each.entry());
+            });
+    byte[] data = frame.array();
+    int length = frame.size() - HEAD_BYTES;
+    Bytes.setInt(data, 0, length);
+    Bytes.setInt(data, 4, Bytes.checksum(data, HEAD_BYTES, length));
+    Bytes.setInt(data, 8, headChecksum(data, 0, file.size()));
+    try {
+      file.append(data, 0, frame.size());
+      file.sync();
+    } catch (IOException e) {
+      closeFile();
+      throw e;
+    }
+    files.put(files.lastKey(), entries.getLast().point().index());
+  }
+
+  /**
+   * Deletes the files that have nothing past an index, and ends one that has something before it,
+   * so that its turn comes too. One file always stays: it tells this log from a restored one.
+   *
+   * @param next the first entry that has not been appended
+   */
+  void dropThrough(long index, long next) throws IOException {
+    long newest = files.lastKey();
+    if (newest <= index && files.getOrDefault(newest, newest) >= newest) {
+      var _ = begin(next);
+    }
+    while (files.size() > 1 && files.firstEntry().getValue() <= index) {
+      disk.delete(name(files.firstKey()));
+      files.pollFirstEntry();
+    }
+  }
+
+  private void closeFile() throws IOException {
+    DiskFile file = open;
+    open = null;
+    if (file != null) {
+      file.close();
+    }
+  }
+
+  private static String name(long index) {
+    return String.format(Locale.ROOT, "%s%019d", PREFIX, index);
+  }
+}

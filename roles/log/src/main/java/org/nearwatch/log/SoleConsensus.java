@@ -1,0 +1,263 @@
+package org.nearwatch.log;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.Trouble;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.core.io.Loop;
+import org.nearwatch.log.EntryFiles.Kept;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The consensus of a log that has one node: an entry is committed once it is synced. See
+ * journal/single-server.md.
+ */
+public final class SoleConsensus implements Consensus {
+  /*
+   * An idle log makes a dozen entries a second, and a sync for each would be most of its cost. An
+   * entry with no writes gives out no position, so nobody can miss it after a power cut. It is
+   * applied at once, and reaches the disk with the next that has writes, whose outcome may depend
+   * on it. Only a start's first entry is synced anyway, since it may draw the secret for ids, or
+   * leap after a restore.
+   */
+
+  /** For a disk that refuses, and a replica that cannot apply. */
+  private static final long RETRY_MILLIS = 20;
+
+  private final Loop loop;
+  private final Replica replica;
+  private final EntryFiles files;
+  private final ArrayDeque<Kept> unapplied = new ArrayDeque<>();
+  private final ArrayDeque<Kept> unwritten = new ArrayDeque<>();
+
+  /** 0 until all that the disk had is applied. */
+  private long term;
+
+  private LogPoint last = LogPoint.NONE;
+  private long firstOfTerm = Long.MAX_VALUE;
+  private long appliedIndex = -1;
+  private long releasedIndex = -1;
+  private long droppedIndex = -1;
+
+  /** The entries that must be synced before they are applied, and are not yet. */
+  private final ArrayDeque<Long> awaited = new ArrayDeque<>();
+
+  private boolean isOpen;
+  private boolean isBusy;
+  private boolean isRetrying;
+  private @Nullable String refusal;
+
+  public SoleConsensus(Env env, Replica replica) {
+    loop = env.loop();
+    this.replica = replica;
+    files = new EntryFiles(env.disk());
+    loop.offload(
+        () -> new Found(files.starts(), env.disk().list().contains(LogCheckpoint.FILE)),
+        this::reach,
+        SoleConsensus::stop);
+  }
+
+  private record Found(List<Long> starts, boolean hasCheckpoint) {}
+
+  private static void stop(IOException cause) {
+    throw new UncheckedIOException("cannot open the log: " + cause.getMessage(), cause);
+  }
+
+  /** The replica begins afresh if it is damaged and no index is asked of it. */
+  private void reach(Found found) {
+    List<Long> starts = found.starts();
+    long needed = !starts.isEmpty() ? starts.getFirst() - 1 : found.hasCheckpoint() ? 0 : -1;
+    replica.reach(
+        needed, point -> loop.offload(() -> open(point, starts), this::replay, SoleConsensus::stop));
+  }
+
+  private record Tail(List<Kept> entries, LogPoint end) {}
+
+  private Tail open(LogPoint saved, List<Long> starts) throws IOException {
+    List<Kept> entries = files.readAfter(saved.index());
+    LogPoint end = saved;
+    for (Kept each : entries) {
+      // A frame whose sync failed may be there beside its second try.
+      if (each.point().index() > end.index() + 1) {
+        throw lost(end);
+      }
+      end = each.point().index() > end.index() ? each.point() : end;
+    }
+    boolean isNew = saved.equals(LogPoint.NONE) || saved.equals(Restoration.POINT);
+    if (starts.isEmpty() ? !isNew : starts.getLast() > end.index() + 1) {
+      throw lost(end);
+    }
+    var _ = files.begin(end.index() + 1);
+    return new Tail(entries, end);
+  }
+
+  private static IOException lost(LogPoint end) {
+    return new IOException(
+        ("its files %s* are damaged or missing after entry %d, so acknowledged writes may be"
+                + " lost. There is no other copy: restore a backup")
+            .formatted(EntryFiles.PREFIX, end.index()));
+  }
+
+  private void replay(Tail tail) {
+    unapplied.addAll(tail.entries());
+    last = tail.end();
+    isOpen = true;
+    advance();
+  }
+
+  @Override
+  public void propose(byte[] entry) {
+    last = new LogPoint(term, last.index() + 1);
+    if (last.index() == firstOfTerm || Entry.hasWrites(entry)) {
+      awaited.addLast(last.index());
+    }
+    Kept kept = new Kept(last, entry);
+    unapplied.addLast(kept);
+    unwritten.addLast(kept);
+    loop.execute(this::advance);
+  }
+
+  private void advance() {
+    if (replica.hasGoneBack()) {
+      throw new IllegalStateException(
+          "the feed's files failed, and the feed is back at its last checkpoint; start again, which"
+              + " replays what followed");
+    }
+    write();
+    while (!unapplied.isEmpty()
+        && (awaited.isEmpty() || unapplied.getFirst().point().index() < awaited.getFirst())) {
+      Kept next = unapplied.getFirst();
+      if (!replica.apply(next.point(), next.entry())) {
+        retry();
+        return;
+      }
+      appliedIndex = unapplied.removeFirst().point().index();
+    }
+    if (isOpen && term == 0) {
+      term = last.term() + 1;
+      firstOfTerm = last.index() + 1;
+      replica.leadershipChanged();
+    }
+  }
+
+  private void retry() {
+    if (!isRetrying) {
+      isRetrying = true;
+      loop.schedule(
+          RETRY_MILLIS,
+          () -> {
+            isRetrying = false;
+            advance();
+          });
+    }
+  }
+
+  private void write() {
+    if (isBusy || !isOpen) {
+      return;
+    }
+    while (!unwritten.isEmpty() && unwritten.getFirst().point().index() <= releasedIndex) {
+      unwritten.removeFirst();
+    }
+    if (droppedIndex < releasedIndex) {
+      drop(releasedIndex);
+    } else if (!awaited.isEmpty() && !(isRetrying && refusal != null)) {
+      append(List.copyOf(unwritten));
+    }
+  }
+
+  /** What cannot be deleted now goes with the next release. */
+  private void drop(long index) {
+    isBusy = true;
+    droppedIndex = index;
+    long next = unwritten.isEmpty() ? last.index() + 1 : unwritten.getFirst().point().index();
+    loop.offload(
+        () -> {
+          files.dropThrough(index, next);
+          return files;
+        },
+        _ -> goOn(),
+        _ -> goOn());
+  }
+
+  private void append(List<Kept> entries) {
+    isBusy = true;
+    loop.offload(
+        () -> {
+          files.append(entries);
+          return entries.getLast().point().index();
+        },
+        synced -> {
+          refusal = null;
+          entries.forEach(_ -> unwritten.removeFirst());
+          awaited.removeIf(index -> index <= synced);
+          goOn();
+        },
+        cause -> {
+          if (refusal == null) {
+            LoggerFactory.getLogger(SoleConsensus.class)
+                .error("cannot write the log, and will keep trying: {}", cause.toString());
+          }
+          refusal = String.valueOf(cause.getMessage());
+          isBusy = false;
+          retry();
+        });
+  }
+
+  private void goOn() {
+    isBusy = false;
+    advance();
+  }
+
+  @Override
+  public void release(LogPoint point) {
+    releasedIndex = Math.max(releasedIndex, point.index());
+    write();
+  }
+
+  @Override
+  public long leadingTerm() {
+    return term;
+  }
+
+  @Override
+  public void noteCommitted(LogPoint point) {}
+
+  @Override
+  public boolean hasJoined() {
+    return appliedIndex >= firstOfTerm;
+  }
+
+  @Override
+  public boolean isAlone() {
+    return true;
+  }
+
+  @Override
+  public boolean hasMember(String node) {
+    return false;
+  }
+
+  @Override
+  public boolean isBehind() {
+    return false;
+  }
+
+  @Override
+  public boolean isSlow() {
+    return false;
+  }
+
+  @Override
+  public void report(NodeStatus.Builder status) {
+    status.figure("disk_failing", refusal == null ? 0 : 1);
+    if (refusal != null) {
+      status.trouble(
+          Trouble.Harm.NO_WRITES, "its disk takes no entry, so nothing is answered: " + refusal);
+    }
+  }
+}
