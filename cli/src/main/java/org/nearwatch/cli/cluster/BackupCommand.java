@@ -56,7 +56,10 @@ public final class BackupCommand implements Callable<Integer> {
     var result = new CompletableFuture<BackupRun.Result>();
     SortedMap<String, List<String>> nodes = new TreeMap<>();
     BackupRun.Result copied;
-    try (var runtime = sockets == null ? new NodeRuntime(backup, keys, result::completeExceptionally) : NodeRuntime.inServer(backup, sockets, result::completeExceptionally)) {
+    try (var runtime =
+        sockets == null
+            ? new NodeRuntime(backup, keys, result::completeExceptionally)
+            : NodeRuntime.inServer(backup, sockets, result::completeExceptionally)) {
       Env env = runtime.start(given -> given);
       runtime.start(_ -> new BackupRun(env, cluster, options.timeoutMillis(), result));
       copied = result.join();

@@ -218,7 +218,11 @@ record ClusterFile(
     for (Map.Entry<String, Long> each : givenSettings().entrySet()) {
       parsed = parsed.with(Setting.labelled(each.getKey()), each.getValue());
     }
-    return new ClusterSpec(single == null ? entries().stream().map(Entry::toSpec).toList() : SingleServer.nodes(Address.parse(single).port()), parsed);
+    return new ClusterSpec(
+        single == null
+            ? entries().stream().map(Entry::toSpec).toList()
+            : SingleServer.nodes(Address.parse(single).port()),
+        parsed);
   }
 
   /** Throws unless nodes could run from this description. */

@@ -159,9 +159,7 @@ final class Machine {
     }
     try (Nearwatch client = settings.connect()) {
       long complainAt = System.nanoTime() + COMPLAIN_AFTER.toNanos();
-      for (String problem = problem(client, own);
-          problem != null;
-          problem = problem(client, own)) {
+      for (String problem = problem(client, own); problem != null; problem = problem(client, own)) {
         life.run();
         if (System.nanoTime() - complainAt > 0) {
           System.err.println("still waiting: " + problem);

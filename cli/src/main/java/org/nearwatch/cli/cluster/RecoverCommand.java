@@ -73,7 +73,9 @@ public final class RecoverCommand implements Callable<Integer> {
     if (without.isEmpty() && !dropsKeys) {
       throw new ParameterException(command.commandLine(), "Give --without or --drop-damaged-keys.");
     }
-    ClusterSpec cluster = (without.isEmpty() ? ClusterFile.readEither(clusterFile) : ClusterFile.read(clusterFile)).toSpec();
+    ClusterSpec cluster =
+        (without.isEmpty() ? ClusterFile.readEither(clusterFile) : ClusterFile.read(clusterFile))
+            .toSpec();
     NodeSpec self =
         cluster.withRole(Role.LOG).stream()
             .filter(node -> node.name().equals(name))

@@ -74,7 +74,8 @@ final class SingleServer {
     }
     starts.forEach(CompletableFuture::join);
     String url = (keys == null ? "http://" : "https://") + reachable(api).authority();
-    Machine.awaitHealthy(url, keysDir, Set.copyOf(cluster.nodes().stream().map(NodeSpec::name).toList()), () -> {});
+    Machine.awaitHealthy(
+        url, keysDir, Set.copyOf(cluster.nodes().stream().map(NodeSpec::name).toList()), () -> {});
     return url;
   }
 

@@ -21,7 +21,10 @@ public final class UpCommand implements Callable<Integer> {
   @Option(names = "--single", description = "One process on one port, with one copy of the data.")
   boolean single;
 
-  @Option(names = "--listen", paramLabel = "HOST", description = "With --single, the API's address (127.0.0.1).")
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST",
+      description = "With --single, the API's address (127.0.0.1).")
   @Nullable String listen;
 
   @Option(names = "--dir", description = "The folder for data and logs (${DEFAULT-VALUE}).")
@@ -42,7 +45,8 @@ public final class UpCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     if (single && (cluster != null || host != null || layout.countsNodes())) {
       throw new IllegalArgumentException(
-          "--single has one node of each role, so it takes only --listen, --port, --dir, --keys, --set and --origin");
+          "--single has one node of each role, so it takes only --listen, --port, --dir, --keys,"
+              + " --set and --origin");
     } else if (single) {
       System.out.println("ready " + SingleServer.start(dir, layout, listen, keys));
     } else if (listen != null) {

@@ -79,7 +79,10 @@ record Wiring(
 
   void start(Consumer<Throwable> fatal, @Nullable DemoControls demo) throws IOException {
     RestoreCommand.requireFinished(dir);
-    NodeRuntime runtime = home == null ? new NodeRuntime(dir, keys, fatal) : NodeRuntime.inServer(dir, home.sockets(), fatal);
+    NodeRuntime runtime =
+        home == null
+            ? new NodeRuntime(dir, keys, fatal)
+            : NodeRuntime.inServer(dir, home.sockets(), fatal);
     boolean usesRaft = self.role() == Role.LOG && home == null;
     runtime.expectLogNodes(cluster.logAddresses().size());
     if (usesRaft) {
@@ -102,7 +105,8 @@ record Wiring(
           demo != null || home != null
               ? HttpFront.Warmth.NONE
               : isNew && keys != null ? HttpFront.Warmth.FULL : HttpFront.Warmth.BY_NEED;
-      HttpFront front = new HttpFront(gateway, runtime::envOn, atApi(), keys, origins, demo, warmth);
+      HttpFront front =
+          new HttpFront(gateway, runtime::envOn, atApi(), keys, origins, demo, warmth);
       yieldCompiler();
       Runtime.getRuntime().addShutdownHook(new Thread(front::close));
     }
@@ -118,7 +122,8 @@ record Wiring(
   }
 
   private NodeSpec atApi() {
-    Address api = new Address(home == null ? self.address().host() : home.apiHost(), self.httpPort());
+    Address api =
+        new Address(home == null ? self.address().host() : home.apiHost(), self.httpPort());
     return new NodeSpec(self.name(), self.role(), self.host(), api, api.port());
   }
 
@@ -185,7 +190,10 @@ record Wiring(
 
   private Node boot(Env env) {
     return switch (self.role()) {
-      case LOG -> home == null ? RaftLogNode.start(env, cluster, self, dir, keys) : new LogNode(env, cluster, self, replica -> new SoleConsensus(env, replica));
+      case LOG ->
+          home == null
+              ? RaftLogNode.start(env, cluster, self, dir, keys)
+              : new LogNode(env, cluster, self, replica -> new SoleConsensus(env, replica));
       case GATEWAY -> {
         GatewayNode gateway = new GatewayNode(env, cluster, self);
         if (isTrial) {
@@ -196,11 +204,7 @@ record Wiring(
       case ROUTER -> new RouterNode(env, cluster, self);
       case MATCHER ->
           new MatcherNode(
-              env,
-              cluster,
-              self,
-              HeapShares.of(RoleHeap.bytes(Role.MATCHER)),
-              new Resplitter());
+              env, cluster, self, HeapShares.of(RoleHeap.bytes(Role.MATCHER)), new Resplitter());
       case PLANNER -> new PlannerNode(env, cluster, self);
       case STORE -> new StoreNode(env, cluster, self, new TodaysWords());
     };
@@ -213,7 +217,8 @@ record Wiring(
       NameClaim claim,
       LogAddresses logs,
       @Nullable Instant certifiedUntil) {
-    Node measured = new ProcessFigures(node, env.loop(), dir, home == null || self.role() == Role.GATEWAY);
+    Node measured =
+        new ProcessFigures(node, env.loop(), dir, home == null || self.role() == Role.GATEWAY);
     String version =
         Objects.requireNonNullElse(Wiring.class.getPackage().getImplementationVersion(), "");
     claim.announce(

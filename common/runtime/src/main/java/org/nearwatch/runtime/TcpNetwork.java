@@ -64,7 +64,11 @@ final class TcpNetwork implements Network {
 
   private record Dialled(Address address, InetAddress found) {}
 
-  TcpNetwork(EventLoopAdapter loop, @Nullable LinkSecurity security, @Nullable FolderSockets sockets, ClusterMembership membership) {
+  TcpNetwork(
+      EventLoopAdapter loop,
+      @Nullable LinkSecurity security,
+      @Nullable FolderSockets sockets,
+      ClusterMembership membership) {
     this.sockets = sockets;
     this.membership = membership;
     this.loop = loop;

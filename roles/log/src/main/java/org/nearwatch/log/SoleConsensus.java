@@ -72,7 +72,8 @@ public final class SoleConsensus implements Consensus {
     List<Long> starts = found.starts();
     long needed = !starts.isEmpty() ? starts.getFirst() - 1 : found.hasCheckpoint() ? 0 : -1;
     replica.reach(
-        needed, point -> loop.offload(() -> open(point, starts), this::replay, SoleConsensus::stop));
+        needed,
+        point -> loop.offload(() -> open(point, starts), this::replay, SoleConsensus::stop));
   }
 
   private record Tail(List<Kept> entries, LogPoint end) {}

@@ -19,8 +19,7 @@ final class TickServer {
    * A router asks within milliseconds, and 12 MB are a quarter of a second of the heaviest feed. A
    * small heap needs its room for the entries that are being written.
    */
-  private static final long RECENT_BYTES =
-      Math.min(12 << 20, RoleHeap.bytes(Role.LOG) / 128);
+  private static final long RECENT_BYTES = Math.min(12 << 20, RoleHeap.bytes(Role.LOG) / 128);
 
   /** Keeps the number of small ticks that are remembered to about a thousand. */
   private static final int TICK_OVERHEAD_BYTES = 8 << 10;

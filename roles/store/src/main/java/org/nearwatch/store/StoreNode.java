@@ -58,12 +58,7 @@ public final class StoreNode implements Node {
 
   /** Starts on the loop, with all of this process's heap. */
   public StoreNode(Env env, ClusterSpec cluster, NodeSpec self, PostSpeller speller) {
-    this(
-        env,
-        cluster,
-        self,
-        speller,
-        shards -> StoreSizes.of(RoleHeap.bytes(Role.STORE), shards));
+    this(env, cluster, self, speller, shards -> StoreSizes.of(RoleHeap.bytes(Role.STORE), shards));
   }
 
   /** {@code sizes} is given the number of shards. */

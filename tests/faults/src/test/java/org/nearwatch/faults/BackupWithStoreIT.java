@@ -143,8 +143,7 @@ class BackupWithStoreIT {
     return new Cluster(dir, Cluster.PORT, layout, 256, null);
   }
 
-  static void assertGoesOn(Cluster cluster, Ledger ledger, Phrases phrases)
-      throws Exception {
+  static void assertGoesOn(Cluster cluster, Ledger ledger, Phrases phrases) throws Exception {
     cluster.awaitHealthy();
     ledger.assertStore(cluster);
     ledger.assertRetries(cluster);

@@ -102,7 +102,8 @@ class SingleServerIT {
   void whatItCannotDoIsRefusedBeforeAnythingIsWritten() throws Exception {
     Path parent = Programs.freshFolder("single-refused");
     String dir = "--dir=" + parent.resolve("data");
-    assertThat(refusal(List.of("up", "--single", dir, "--matchers=2"))).contains("one node of each");
+    assertThat(refusal(List.of("up", "--single", dir, "--matchers=2")))
+        .contains("one node of each");
     assertThat(refusal(List.of("up", "--single", dir, "--listen=0.0.0.0"))).contains("--keys");
     assertThat(refusal(List.of("up", "--single", dir, "--set=copies=9"))).contains("copies");
     assertThat(refusal(List.of("up", "--single", dir + "x".repeat(100)))).contains("too long");

@@ -1,6 +1,8 @@
 package org.nearwatch.core.cluster;
 
-/** The heap by which a role sizes its buffers and its room: all of it, or in a single server part. */
+/**
+ * The heap by which a role sizes its buffers and its room: all of it, or in a single server part.
+ */
 public final class RoleHeap {
   private static volatile boolean isShared;
 

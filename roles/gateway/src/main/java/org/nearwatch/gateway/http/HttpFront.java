@@ -95,8 +95,8 @@ public final class HttpFront implements AutoCloseable {
   private volatile boolean stopping;
 
   /**
-   * Listens on the node's interface and HTTP port. In a cluster it first warms up, since it
-   * gets its full share of the load the moment that it is ready.
+   * Listens on the node's interface and HTTP port. In a cluster it first warms up, since it gets
+   * its full share of the load the moment that it is ready.
    *
    * @param envs gives the clock and network of an event loop, and is called on it
    * @param keys turn on TLS and tokens; without them only loopback is served

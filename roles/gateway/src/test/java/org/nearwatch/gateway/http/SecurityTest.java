@@ -316,7 +316,10 @@ class SecurityTest {
   @Test
   void withoutKeysItWillNotListenOffLoopback() {
     var everywhere = new NodeSpec("g", Role.GATEWAY, "g", new Address("0.0.0.0", 7000), 0);
-    assertThatThrownBy(() -> new HttpFront(null, null, everywhere, null, List.of(), null, HttpFront.Warmth.BY_NEED))
+    assertThatThrownBy(
+            () ->
+                new HttpFront(
+                    null, null, everywhere, null, List.of(), null, HttpFront.Warmth.BY_NEED))
         .hasMessageContaining("only on loopback");
   }
 
