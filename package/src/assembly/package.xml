@@ -41,6 +41,17 @@
       <directory>../clients/web/src/main/client</directory>
       <outputDirectory>lib/nearwatch-client</outputDirectory>
     </fileSet>
+    <fileSet>
+      <directory>../clients/python</directory>
+      <outputDirectory>lib/python-client</outputDirectory>
+      <includes>
+        <include>pyproject.toml</include>
+        <include>src/nearwatch/*.py</include>
+        <include>src/nearwatch/py.typed</include>
+        <include>examples/*.py</include>
+        <include>examples/*.sql</include>
+      </includes>
+    </fileSet>
   </fileSets>
   <dependencySets>
     <dependencySet>

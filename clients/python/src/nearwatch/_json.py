@@ -1,0 +1,117 @@
+"""JSON that keeps users' values as they were given."""
+
+import json
+import math
+import re
+from collections.abc import Mapping
+from datetime import datetime
+from decimal import Decimal
+from typing import Any
+
+from ._errors import NearwatchError
+
+# Python refuses to read a longer int, and a post may hold one.
+_LONGEST_INT = 4000
+
+# The members of an answer that may have `data`, like the answer itself.
+_HOLDERS = frozenset(["post", "posts", "matches", "added", "alerts", "subscriptions"])
+
+_GAP = re.compile(r"[\s,:]*")
+_DEEPEST = 64
+
+
+def _refuse_constant(name: str) -> None:
+    raise ValueError(f"{name} is not JSON")
+
+
+_DECODER = json.JSONDecoder(
+    parse_int=lambda digits: int(digits) if len(digits) <= _LONGEST_INT else Decimal(digits),
+    parse_constant=_refuse_constant,
+)
+_encode = json.JSONEncoder(ensure_ascii=False).encode
+
+
+def parse(text: str) -> Any:
+    """Gives None for what is not JSON, such as a proxy's page. Whatever has `data` also gets `data_json`."""
+    try:
+        whole = _DECODER.decode(text)
+    except (ValueError, RecursionError):
+        return None
+    if isinstance(whole, dict) and '"data"' in text:
+        _keep_data(text, _skip(text, 0), whole, _HOLDERS)
+    return whole
+
+
+def _skip(text: str, at: int) -> int:
+    gap = _GAP.match(text, at)
+    return gap.end() if gap else at
+
+
+def _keep_data(text: str, at: int, value: Any, holders: frozenset[str]) -> int:
+    """Walks a value's text, and gives its end. Users' own names may be "data" too, so it goes by where one stands."""
+    if text[at] == "[" and isinstance(value, list):
+        for element in value:
+            at = _keep_data(text, _skip(text, at + (text[at] == "[")), element, holders)
+        return text.index("]", at) + 1
+    if text[at] != "{" or not isinstance(value, dict):
+        return _DECODER.raw_decode(text, at)[1]
+    at = _skip(text, at + 1)
+    while text[at] != "}":
+        name, at = _DECODER.raw_decode(text, at)
+        start = _skip(text, at)
+        if name in holders:
+            at = _keep_data(text, start, value[name], frozenset())
+        else:
+            at = _DECODER.raw_decode(text, start)[1]
+        if name == "data":
+            value["data_json"] = text[start:at]
+        at = _skip(text, at)
+    return at + 1
+
+
+def line(write: Mapping[str, Any]) -> bytes:
+    """A write as one line. What JSON cannot hold is refused, and never left out or changed."""
+    members = [f"{_encode(name)}:{_text(name, value, 0)}" for name, value in write.items() if name != "data_json"]
+    if "data_json" in write:
+        members.append(f'"data":{_verbatim(write)}')
+    # Half a surrogate pair becomes its JSON escape.
+    return f"{{{','.join(members)}}}".encode(errors="backslashreplace")
+
+
+def _verbatim(write: Mapping[str, Any]) -> str:
+    text: str = write["data_json"]
+    if "data" in write:
+        raise NearwatchError(400, "give either data or data_json")
+    try:
+        _DECODER.decode(text)
+    except (ValueError, TypeError, RecursionError) as cause:
+        raise NearwatchError(400, f"data_json must be the text of one JSON value: {cause}") from None
+    return text.replace("\r", " ").replace("\n", " ")
+
+
+def _text(name: str, value: object, depth: int) -> str:
+    if depth > _DEEPEST:
+        raise NearwatchError(400, f"{name} is nested too deeply, or holds itself")
+    match value:
+        case str() | bool() | None:
+            return _encode(value)
+        case int():
+            return str(Decimal(value))
+        case float() if math.isfinite(value):
+            return float.__repr__(value)
+        case Decimal() if value.is_finite():
+            return str(value)
+        case float() | Decimal():
+            raise NearwatchError(400, f"{name} must be a finite number, got {value}")
+        case datetime() if value.utcoffset() is not None:
+            return _encode(value.isoformat())
+        case datetime():
+            raise NearwatchError(400, f"{name} needs a time zone, got {value}")
+        case list() | tuple():
+            return f"[{','.join(_text(name, each, depth + 1) for each in value)}]"
+        case Mapping() if all(isinstance(key, str) for key in value):
+            members = (f"{_encode(key)}:{_text(key, each, depth + 1)}" for key, each in value.items())
+            return f"{{{','.join(members)}}}"
+        case Mapping():
+            raise NearwatchError(400, f"the keys in {name} must be strings")
+    raise NearwatchError(400, f"{name} must be a JSON value, got a {type(value).__name__}")

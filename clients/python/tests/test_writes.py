@@ -1,0 +1,130 @@
+import json
+import os
+import threading
+import unittest
+import warnings
+from datetime import UTC, datetime
+from decimal import Decimal
+from typing import Any
+
+from scripted import PATIENCE, Answer, Request, play, serve
+
+from nearwatch import Nearwatch, NearwatchError, _json
+
+
+class Writes(unittest.TestCase):
+    def setUp(self) -> None:
+        self.batches: list[Request] = []
+        self.open = threading.Event()
+        self.open.set()
+        self.client = self.enterContext(Nearwatch(serve(self, self.store)))
+
+    def store(self, request: Request) -> Answer:
+        self.open.wait(PATIENCE)
+        if request.body:
+            self.batches.append(request)
+        answers = [
+            {"error": {"status": 429, "detail": "full", "singly": True}}
+            if json.loads(line).get("owner") == "unlucky" and len(self.batches) < 4
+            else {"id": "x", "position": len(self.batches)}
+            for line in request.body.splitlines()
+        ]
+        return Answer(200, "\n".join(map(json.dumps, answers)))
+
+    def test_those_that_gather_go_in_order_in_batches_that_a_proxy_lets_through(self) -> None:
+        self.open.clear()
+        for number in range(300):
+            self.client.later.put(str(number), lat=1, lon=2, text="ü" * 5000)
+        self.open.set()
+        self.client.close()
+        sent = [json.loads(line)["id"] for batch in self.batches for line in batch.body.splitlines()]
+        self.assertEqual(sent, [str(number) for number in range(300)])
+        self.assertIn(len(self.batches), [4, 5])
+        self.assertLess(max(len(batch.body.encode()) for batch in self.batches), 1 << 20)
+
+    def test_a_subscribe_that_is_refused_singly_holds_up_no_post(self) -> None:
+        refused = self.client.later.subscribe(lat=1, lon=2, k=1, owner="unlucky")
+        self.assertLess(self.client.post(lat=1, lon=2).position, refused.result(PATIENCE).position)
+
+    def test_values_arrive_as_they_were_given(self) -> None:
+        self.client.put(
+            "a",
+            key="k",
+            lat=Decimal("52.50"),
+            lon=0.1,
+            text="é\ud83d\n",
+            expires_at=datetime(2030, 1, 2, tzinfo=UTC),
+            attributes={"sizes": (1, "M"), "big": 2**70, "sold": False},
+            data_json='{"a": 1.10,\n"a": 2}',
+        )
+        self.assertEqual(
+            self.batches[0].body,
+            '{"lat":52.50,"lon":0.1,"text":"é\\ud83d\\n","expires_at":"2030-01-02T00:00:00+00:00",'
+            '"attributes":{"sizes":[1,"M"],"big":1180591620717411303424,"sold":false},'
+            '"op":"put","id":"a","key":"k","data":{"a": 1.10, "a": 2}}',
+        )
+
+    def test_what_json_cannot_hold_is_refused_and_not_sent(self) -> None:
+        endless: list[object] = []
+        endless.append(endless)
+        naive = datetime(2030, 1, 1, tzinfo=UTC).replace(tzinfo=None)
+        fields: list[dict[str, Any]] = [
+            *({"data": bad} for bad in [{1, 2}, b"x", {1: 2}, Decimal("NaN"), naive, endless]),
+            *({"data_json": bad} for bad in ['1, "op": "withdraw"', "NaN", "", None]),
+            {"data": 1, "data_json": "1"},
+        ]
+        for bad in fields:
+            with self.subTest(bad), self.assertRaises(NearwatchError) as raised:
+                self.client.post(lat=1, lon=2, **bad)
+            self.assertEqual(raised.exception.status, 400)
+        self.assertEqual(self.batches, [])
+
+    def test_a_callback_that_would_wait_for_its_own_thread_is_told_so(self) -> None:
+        raised: list[Exception] = []
+
+        def write_again(_: object) -> None:
+            try:
+                self.client.withdraw("b")
+            except RuntimeError as refusal:
+                raised.append(refusal)
+
+        self.open.clear()
+        self.client.later.withdraw("a").add_done_callback(write_again)
+        self.open.set()
+        self.client.close()
+        self.assertEqual(len(raised), 1)
+
+    def test_the_child_of_a_fork_has_its_own_source_and_none_of_its_parents_writes(self) -> None:
+        self.open.clear()
+        self.client.later.withdraw("parent")
+        with warnings.catch_warnings(action="ignore"):
+            child = os.fork()
+        if child == 0:
+            os._exit(0 if self.client.later.withdraw("child").exception() is None else 1)
+        self.open.set()
+        self.assertEqual(os.waitpid(child, 0)[1], 0)
+        self.client.close()
+        self.assertCountEqual([batch.json()["id"] for batch in self.batches], ["parent", "child"])
+        self.assertEqual(len({batch.headers["Nearwatch-Fence"] for batch in self.batches}), 2)
+
+
+class Answers(unittest.TestCase):
+    def test_a_number_that_python_cannot_hold_spoils_no_answer(self) -> None:
+        digits = "7" * 9000
+        parsed = _json.parse(f'{{"matches": [ {{"data": {digits}}} , {{"attributes": {{"data": 1}}}} ], "data": [ ]}}')
+        self.assertEqual([match.get("data_json") for match in parsed["matches"]], [digits, None])
+        self.assertEqual((parsed["matches"][0]["data"], parsed["data_json"]), (Decimal(digits), "[ ]"))
+
+    def test_a_call_turns_to_the_next_gateway(self) -> None:
+        url, requests = play(self, Answer(0), Answer(200, "{}"))
+        Nearwatch(f"{url}/a, {url}/b/", token="secret\n").call("GET", "/v1/cluster")
+        self.assertCountEqual([each.path for each in requests], ["/a/v1/cluster", "/b/v1/cluster"])
+        self.assertEqual(requests[0].headers["Authorization"], "Bearer secret")
+
+    def test_mistakes_are_refused_at_once(self) -> None:
+        nothing: Any = None
+        for urls in ["localhost:7700", "", "http://user:secret@localhost", list[str]()]:
+            with self.subTest(urls), self.assertRaises(ValueError):
+                Nearwatch(urls)
+        with self.assertRaises(TypeError):
+            Nearwatch(play(self, Answer(400))[0]).subscriptions(nothing)
