@@ -143,6 +143,7 @@ The rest is by subject: [the whole system](#the-whole-system),
 - [store-lookups-in-the-log](store-lookups-in-the-log.md): How the log knows that the store's answer is still true, and the records of edits and filters.
 - [store-searches-off-the-loop](store-searches-off-the-loop.md): Searches run on other threads, and postings of its own halve the cost of rewrites.
 - [store-for-a-market](store-for-a-market.md): Mapped segments, cheaper searches, surveys for crowds, and why a lagging matcher never came back.
+- [door-windows](door-windows.md): Windows on subscribes that go by the present wait, in place of valves that learnt a rate.
 - [surge-door](surge-door.md): Why the market's surge waited 25 s at the door: a valve's memory, long steps, and a crowd's fills.
 - [speed-first-trials](speed-first-trials.md): Three local changes that gained in the simulation, and nothing in the market's surge.
 - [postings-with-places](postings-with-places.md): A search of the store walks a tree for each word, all of a node's shards at once, and a crowd shares what it reads.

@@ -46,8 +46,8 @@ public enum Signal {
    */
   RESPELLED_LEVEL,
   ROUTE_LAG_MILLIS,
-  /** 1 while a gateway holds back posts that come no faster than they used to. */
-  POSTS_CROWDED_OUT,
+  /** How late a gateway's posts are, of those that come no faster than they used to. */
+  POSTS_CROWDED_MILLIS,
   /**
    * The heap that a matcher, a router or a store node can still give to subscriptions; negative if
    * it has too many.

@@ -40,7 +40,7 @@ final class Account {
   /** The most that this part has been, fading slowly. */
   double usuallySent;
 
-  int unmatchedPieces;
+  long unmatchedWrites;
   long unansweredBytes;
   long seenAtMillis;
   private double overdrawn;
@@ -76,19 +76,19 @@ final class Account {
     return pool == null;
   }
 
-  /** Takes the estimate of a piece that is sent, or less that of one that is matched. */
-  void owe(double estimateMillis, int pieces) {
+  /** Takes the estimate and the writes of a piece that is sent, or less those of a matched one. */
+  void owe(double estimateMillis, int writes) {
     sent += Math.max(0, estimateMillis);
-    unmatchedPieces += pieces;
-    unmatched = unmatchedPieces == 0 ? 0 : unmatched + estimateMillis;
+    unmatchedWrites += writes;
+    unmatched = unmatchedWrites == 0 ? 0 : unmatched + estimateMillis;
     if (pool != null) {
-      pool.owe(estimateMillis, pieces);
+      pool.owe(estimateMillis, writes);
       pool.oweForGreedy(isGreedy ? estimateMillis : 0);
     }
   }
 
   private void oweForGreedy(double estimateMillis) {
-    unmatchedOfGreedy = unmatchedPieces == 0 ? 0 : unmatchedOfGreedy + estimateMillis;
+    unmatchedOfGreedy = unmatchedWrites == 0 ? 0 : unmatchedOfGreedy + estimateMillis;
   }
 
   /** Whether it is a connection that wants more than there is. The rest of its pool go first. */

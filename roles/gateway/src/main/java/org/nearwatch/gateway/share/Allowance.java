@@ -38,7 +38,7 @@ final class Allowance {
   private static final double TRUST_DOUBLES_MILLIS = 500;
 
   /** Writes beyond the usual rate may cost many times their price, until their bill comes. */
-  static final double MOST_GROWTH = 1.5;
+  private static final double MOST_GROWTH = 1.5;
 
   /** Bills and prices may be wrong or missing. No more is let in than takes this long to match. */
   private static final double LONGEST_QUEUE_MILLIS = 10_000;
@@ -246,6 +246,16 @@ final class Allowance {
   /** Whether a caller's writer sends about as much as it used to without having to wait. */
   boolean isUsual(Account account) {
     return account.writer().sent < MOST_GROWTH * account.writer().usuallySent;
+  }
+
+  /** How much of the lag that callers settle at there is now, from 0 to 1. */
+  double fullness() {
+    return Math.min(1, lagMillis / AIM_MILLIS);
+  }
+
+  /** The part of the lag that is the writes of a caller's writer. */
+  double queuedMillis(Account account) {
+    return Math.min(lagMillis, account.writer().debt() * writers.gateways());
   }
 
   /** By how much so many writes would lengthen that queue. */

@@ -1,7 +1,5 @@
 package org.nearwatch.gateway.share;
 
-import java.util.ArrayDeque;
-
 /**
  * Holds a bulk load of subscribes to the speed of the slowest copy in service. Results need only
  * each group's best copy, but one that falls behind leaves service, and its group has no stand-in.
@@ -18,40 +16,28 @@ final class BulkPace {
   /** Somewhat more than the churn of 40 million subscriptions. */
   static final int CHURN_A_MILLI = 3;
 
-  private record Mark(long atMillis, long sent) {}
-
-  /** At most one for each review that the copy is behind by. */
-  private final ArrayDeque<Mark> marks = new ArrayDeque<>();
-
-  private long sent;
-  private long taken;
-  private double takenLately;
+  private final Backlog backlog;
   private long surgeLeft = LARGEST_SURGE;
   private long reviewedAtMillis;
 
   BulkPace(long nowMillis) {
+    backlog = new Backlog(AIM_MILLIS, nowMillis);
     reviewedAtMillis = nowMillis;
   }
 
   void send(int subscribes) {
-    sent += subscribes;
+    backlog.send(subscribes);
     surgeLeft = Math.max(0, surgeLeft - subscribes);
   }
 
   void review(long slowestCopyMillis, long nowMillis) {
-    long millis = nowMillis - reviewedAtMillis;
+    surgeLeft = Math.min(LARGEST_SURGE, surgeLeft + CHURN_A_MILLI * (nowMillis - reviewedAtMillis));
     reviewedAtMillis = nowMillis;
-    surgeLeft = Math.min(LARGEST_SURGE, surgeLeft + CHURN_A_MILLI * millis);
-    takenLately *= AIM_MILLIS / (AIM_MILLIS + millis);
-    marks.add(new Mark(nowMillis, sent));
-    while (!marks.isEmpty() && marks.getFirst().atMillis() <= nowMillis - slowestCopyMillis) {
-      takenLately += (double) (marks.getFirst().sent() - taken);
-      taken = marks.removeFirst().sent();
-    }
+    backlog.review(slowestCopyMillis, nowMillis);
   }
 
   /** Whether a request with so many subscribes must wait. */
   boolean holds(int subscribes) {
-    return subscribes > surgeLeft && sent - taken > takenLately;
+    return subscribes > surgeLeft && backlog.waiting() > backlog.width();
   }
 }

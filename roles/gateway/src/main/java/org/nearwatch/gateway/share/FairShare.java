@@ -155,7 +155,7 @@ public final class FairShare {
     ledger.advance(now.matched(), allowance.aimMillis(), reviewedAtMillis);
     allowance.review(now, reviewedAtMillis);
     bulk.review(now.slowestCopyMillis(), reviewedAtMillis);
-    pace.review(allowance.overloadMillis(), reviewedAtMillis);
+    pace.review(allowance.overloadMillis(), allowance.fullness(), paced, reviewedAtMillis);
     if (!waiting.isEmpty()) {
       serveWaiting();
     }
@@ -169,7 +169,7 @@ public final class FairShare {
   public void report(NodeStatus.Builder status) {
     status
         .writer(writers.here(loop.nowMillis()))
-        .figure(Signal.POSTS_CROWDED_OUT, pace.isCrowded() ? 1 : 0)
+        .figure(Signal.POSTS_CROWDED_MILLIS, pace.crowdedMillis())
         .figure("callers_waiting", waiting.size())
         .figure("requests_held_total", held)
         .figure("unmatched_work_millis", Math.round(ledger.debt()));
@@ -182,11 +182,9 @@ public final class FairShare {
     if (loop.nowMillis() - reviewedAtMillis >= REVIEW_MILLIS) {
       review();
     }
-    if (!request.outcomes().isEmpty()) {
-      noteCrowding(request);
-    }
+    noteCrowding(request);
     double room =
-        waiting.containsKey(lineOf(account)) ? 0 : room(request, waiting.size() - paced.size() + 1);
+        waiting.containsKey(lineOf(request)) ? 0 : room(request, waiting.size() - paced.size() + 1);
     if (room > 0) {
       sendPiece(request, room);
       return;
@@ -194,14 +192,16 @@ public final class FairShare {
     held++;
     waiting
         .computeIfAbsent(
-            lineOf(account), _ -> new PriorityQueue<>(Comparator.comparingDouble(Submission::turn)))
+            lineOf(request), _ -> new PriorityQueue<>(Comparator.comparingDouble(Submission::turn)))
         .add(request);
     reviewSoon();
   }
 
   /** A pool with its usual load has no culprit, and its requests are best taken in turn. */
-  private Account lineOf(Account account) {
-    return allowance.isUsual(account) && !account.isGreedy() ? account.writer() : account;
+  private Account lineOf(Submission request) {
+    Account account = request.account();
+    boolean isPerson = request.subscribes() == 1 && request.writes().size() == 1;
+    return allowance.isUsual(account) && !account.isGreedy() && !isPerson ? account.writer() : account;
   }
 
   private double room(Submission request, int rivals) {
@@ -213,7 +213,7 @@ public final class FairShare {
     }
     double room = allowance.room(account, rivals);
     double next = Estimate.millis(request.writes().get(request.outcomes().size()));
-    return room >= next * account.price() || account.unmatchedPieces == 0 ? room : 0;
+    return room >= next * account.price() || account.unmatchedWrites == 0 ? room : 0;
   }
 
   private void reviewSoon() {
@@ -264,11 +264,9 @@ public final class FairShare {
   }
 
   private void noteCrowding(Submission held) {
-    if (held.purpose() == Purpose.POSTING
-        && loop.nowMillis() - held.beganMillis() >= SubscribePace.CROWDED_MILLIS
-        && allowance.isUsual(held.account())
-        && allowance.isTight()) {
-      pace.onCrowded();
+    if (held.purpose() == Purpose.POSTING && allowance.isUsual(held.account())) {
+      long waitedMillis = allowance.isTight() ? loop.nowMillis() - held.beganMillis() : 0;
+      pace.onCrowded(waitedMillis + allowance.queuedMillis(held.account()));
     }
   }
 
@@ -352,8 +350,8 @@ public final class FairShare {
       estimate += Estimate.millis(writes.get(to++));
     }
     bulk.send(Write.count(writes.subList(from, to), Records.SUBSCRIBE));
-    pace.send(request.account(), writes.subList(from, to));
-    if (to - from == writes.size() && !waiting.containsKey(lineOf(request.account()))) {
+    pace.send(request.account(), request.rest(), to - from);
+    if (to - from == writes.size() && !waiting.containsKey(lineOf(request))) {
       request.account().writer().sentFreely += estimate;
     }
     ShareLedger.Piece piece =

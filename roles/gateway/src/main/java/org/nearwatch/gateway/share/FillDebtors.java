@@ -14,18 +14,19 @@ final class FillDebtors {
   /** About 5 MB. */
   private static final int MOST_SPANS = 50_000;
 
-  private record Span(long last, Account writer) {}
+  private record Span(long last, Account writer, long atMillis) {}
 
   private final NavigableMap<Long, Span> byFirst = new TreeMap<>();
   private final Map<Account, Integer> samples = new LinkedHashMap<>();
+  private final Map<Account, Long> oldestMillis = new LinkedHashMap<>();
 
   static boolean needsFill(Write write) {
     byte[] record = write.subject();
     return Records.kind(record, 0) == Records.SUBSCRIBE && SubscribeFacts.existing(record, 0);
   }
 
-  void note(Account writer, long first, long last) {
-    byFirst.put(first, new Span(last, writer));
+  void note(Account writer, long first, long last, long nowMillis) {
+    byFirst.put(first, new Span(last, writer, nowMillis));
     if (byFirst.size() > MOST_SPANS) {
       byFirst.pollFirstEntry();
     }
@@ -37,6 +38,7 @@ final class FillDebtors {
    */
   void read(Roster roster, int gateways) {
     samples.clear();
+    oldestMillis.clear();
     int all = 0;
     for (Roster.Sighting each : roster.sightings().values()) {
       for (long position : each.up() ? each.status().arrears() : new long[0]) {
@@ -44,6 +46,7 @@ final class FillDebtors {
         Map.Entry<Long, Span> entry = byFirst.floorEntry(position);
         if (entry != null && position <= entry.getValue().last()) {
           samples.merge(entry.getValue().writer(), 1, Integer::sum);
+          oldestMillis.merge(entry.getValue().writer(), entry.getValue().atMillis(), Math::min);
         }
       }
     }
@@ -57,5 +60,10 @@ final class FillDebtors {
 
   boolean has(Account writer) {
     return samples.containsKey(writer);
+  }
+
+  /** How long ago a debtor's oldest subscribe that waits was stored, or 0 for another writer. */
+  long lagMillis(Account writer, long nowMillis) {
+    return has(writer) ? nowMillis - oldestMillis.getOrDefault(writer, nowMillis) : 0;
   }
 }

@@ -111,7 +111,7 @@ final class ShareLedger {
     owedWrites += writes;
     unanswered.add(piece);
     debtors.add(account);
-    account.owe(estimate, 1);
+    account.owe(estimate, writes);
     account.unansweredBytes += bytes;
     debt += estimate * account.price();
     recentCost += estimate * account.price();
@@ -156,10 +156,10 @@ final class ShareLedger {
 
   private void release(Piece piece) {
     Account account = piece.account;
-    account.owe(-piece.estimate, -1);
+    account.owe(-piece.estimate, -piece.writes);
     owedWrites -= piece.writes;
     debt -= piece.estimate * account.price();
-    if (account.unmatchedPieces == 0) {
+    if (account.unmatchedWrites == 0) {
       debtors.remove(account);
     }
   }

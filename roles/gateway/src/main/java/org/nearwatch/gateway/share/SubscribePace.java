@@ -1,8 +1,11 @@
 package org.nearwatch.gateway.share;
 
+import static org.nearwatch.gateway.share.FeedQueue.LONGEST_WAY_MILLIS;
+
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.record.Records;
@@ -11,96 +14,143 @@ import org.nearwatch.feed.Write;
 /**
  * Holds subscribes back for what they cost after they are matched, which no debt covers. A newcomer
  * takes every post with its keywords until its result is full, and one with {@code existing} needs
- * a fill. So each writer's subscribes pass two {@link Valve valves}: one is shut while the usual
- * posts cannot be matched in time, and the other while that writer's fills are overdue.
+ * a fill. So each writer has a window on its young subscribes, which narrows as the usual posts get
+ * late, and one on its unfilled ones, while fills are overdue.
+ *
+ * <p>A window widens gradually for as long as subscribes wait for it, or they would all come at
+ * once. When none waits, a slow moment has left no trace. See journal/door-windows.md.
  */
 final class SubscribePace {
-  /** For a person who is caught beside a flood, and too few to keep a store busy. */
-  private static final double LEAST_FILLS_A_MILLI = 0.02;
-
-  /** Longer than the few turns that a large request takes anyway. */
-  static final long CROWDED_MILLIS = 250;
-
   /** Results are promised within this time. */
   private static final long FRESH_MILLIS = 2000;
+
+  /** While posts are this late, only the churn gets in. At half of it, four times as many do. */
+  private static final double CHURN_ONLY_MILLIS = 1500;
+
+  /** While subscribes wait, a window widens by one churn in this time: a whole surge in a second. */
+  private static final double WIDENING_MILLIS = 100;
+
+  /** Bridges the time between two requests that show how late the posts are. */
+  private static final double CROWDED_MILLIS = 100;
+
+  /** How long a subscribe counts as young. */
+  private static final double YOUNG_MILLIS = 500;
+
+  /** A subscribe that no matcher has named by then has been filled. */
+  private static final long ARREARS_MILLIS = 1500;
 
   /** One batch now and then is never held. */
   private static final int OCCASIONAL_FILLS = 1000;
 
-  private static final class Valves {
-    final Valve newcomers = new Valve(0);
-    final Valve fills = new Valve(OCCASIONAL_FILLS);
-    long usedAtMillis;
+  /** A writer's single subscribes have windows of their own, so a person passes a bulk load. */
+  private record Door(Account writer, boolean isBulk) {
+    static Door of(Account account, List<Write> writes) {
+      return new Door(account.writer(), account.isGreedy() || writes.size() > 1);
+    }
   }
 
-  private final Map<Account, Valves> byWriter = new LinkedHashMap<>();
+  private static final class Windows {
+    final Backlog unfilled;
+    long owesFillsUntilMillis = Long.MIN_VALUE;
+
+    /** The subscribes that it has sent, fading. */
+    double young;
+
+    long usedAtMillis;
+
+    Windows(long nowMillis) {
+      unfilled = new Backlog(FRESH_MILLIS, nowMillis);
+    }
+  }
+
+  private final Map<Door, Windows> byDoor = new LinkedHashMap<>();
   private final FillDebtors debtors = new FillDebtors();
   private int gateways = 1;
-  private long crowdedUntilMillis = Long.MIN_VALUE;
-  private boolean isCrowdedElsewhere;
+  private double crowdedMillis;
+  private double crowdedElsewhereMillis;
+
+  /** The width of the windows on young subscribes, as a multiple of the churn. */
+  private double churns = Double.POSITIVE_INFINITY;
+
+  private long heldAtMillis;
   private boolean isOverloaded;
   private long reviewedAtMillis;
 
   SubscribePace(long nowMillis) {
     reviewedAtMillis = nowMillis;
+    heldAtMillis = nowMillis - LONGEST_WAY_MILLIS;
   }
 
   void read(Roster roster, int writingGateways) {
     gateways = writingGateways;
-    isCrowdedElsewhere =
+    crowdedElsewhereMillis =
         roster.sightings().values().stream()
-            .anyMatch(each -> each.up() && each.status().get(Signal.POSTS_CROWDED_OUT) > 0);
+            .filter(Roster.Sighting::up)
+            .mapToDouble(each -> each.status().get(Signal.POSTS_CROWDED_MILLIS))
+            .max()
+            .orElse(0);
     debtors.read(roster, gateways);
   }
 
-  /** Notes that posts have had to wait, though they come no faster than they used to. */
-  void onCrowded() {
-    crowdedUntilMillis = reviewedAtMillis + CROWDED_MILLIS;
+  /** Notes that posts are so late, though they come no faster than they used to. */
+  void onCrowded(double millis) {
+    crowdedMillis = Math.max(crowdedMillis, millis);
   }
 
-  boolean isCrowded() {
-    return reviewedAtMillis < crowdedUntilMillis;
+  long crowdedMillis() {
+    return (long) crowdedMillis;
   }
 
   /**
-   * Sets the valves.
+   * Sets the windows.
    *
    * @param overloadMillis how far most groups are behind for want of time, or 0. Routers learn of a
    *     newcomer's circle that much later, so fewer may come, or lateness would feed itself
+   * @param fullness see {@link Allowance#fullness}. With no queue at the nodes, posts wait only for
+   *     a price that is out of date, and to hold subscribes would gain them nothing
+   * @param held the callers who wait for a window
    */
-  void review(long overloadMillis, long nowMillis) {
+  void review(long overloadMillis, double fullness, Set<Account> held, long nowMillis) {
     double millis = (double) (nowMillis - reviewedAtMillis);
+    double kept = YOUNG_MILLIS / (YOUNG_MILLIS + millis);
     reviewedAtMillis = nowMillis;
-    isOverloaded = overloadMillis > (isOverloaded ? 0 : FRESH_MILLIS);
-    double churn =
-        BulkPace.CHURN_A_MILLI
-            / Math.max(1, (double) overloadMillis / FeedQueue.LONGEST_WAY_MILLIS)
-            / gateways;
-    byWriter.values().removeIf(each -> nowMillis - each.usedAtMillis > ShareLedger.FORGET_MILLIS);
-    byWriter.forEach(
-        (writer, valves) -> {
-          if (isCrowded() || isCrowdedElsewhere || isOverloaded) {
-            valves.newcomers.shut(millis, churn);
-          } else {
-            valves.newcomers.open(millis, churn);
-          }
-          if (debtors.has(writer)) {
-            valves.fills.shut(millis, LEAST_FILLS_A_MILLI);
-          } else {
-            valves.fills.open(millis, LEAST_FILLS_A_MILLI);
+    heldAtMillis = held.isEmpty() ? heldAtMillis : nowMillis;
+    boolean isHolding = nowMillis - heldAtMillis < LONGEST_WAY_MILLIS;
+    isOverloaded = isOverloaded ? overloadMillis > 0 || isHolding : overloadMillis > FRESH_MILLIS;
+    double lateMillis = fullness * fullness * Math.max(crowdedMillis, crowdedElsewhereMillis);
+    double haste = Math.max(1, CHURN_ONLY_MILLIS / lateMillis);
+    churns = isHolding ? Math.min(haste * haste, churns + millis / WIDENING_MILLIS) : haste * haste;
+    crowdedMillis *= CROWDED_MILLIS / (CROWDED_MILLIS + millis);
+    byDoor.values().removeIf(each -> nowMillis - each.usedAtMillis > ShareLedger.FORGET_MILLIS);
+    byDoor.forEach(
+        (door, windows) -> {
+          windows.young *= kept;
+          windows.unfilled.review(
+              Math.max(ARREARS_MILLIS, debtors.lagMillis(door.writer(), nowMillis)), nowMillis);
+          if (debtors.has(door.writer())
+              || (owesFills(windows)
+                  && held.stream().anyMatch(each -> each.writer().equals(door.writer())))) {
+            windows.owesFillsUntilMillis = nowMillis + ARREARS_MILLIS;
           }
         });
   }
 
+  private boolean owesFills(Windows windows) {
+    return reviewedAtMillis < windows.owesFillsUntilMillis;
+  }
+
   /** How many of these writes may go now, from the first on. */
   int room(Account account, List<Write> writes) {
-    Valves valves = byWriter.get(account.writer());
-    if (valves == null) {
+    Door door = Door.of(account, writes);
+    Windows windows = byDoor.get(door);
+    if (windows == null) {
       return writes.size();
     }
-    boolean isBulk = account.isGreedy() || writes.size() > 1;
-    int newcomers = valves.newcomers.room(isBulk);
-    int fills = valves.fills.room(isBulk);
+    double newcomers = roomForNewcomers(door, windows);
+    double fills =
+        owesFills(windows)
+            ? Math.max(OCCASIONAL_FILLS, windows.unfilled.width()) - windows.unfilled.waiting()
+            : Double.POSITIVE_INFINITY;
     int count = 0;
     for (Write write : writes) {
       if ((Records.kind(write.subject(), 0) == Records.SUBSCRIBE && --newcomers < 0)
@@ -112,20 +162,30 @@ final class SubscribePace {
     return count;
   }
 
-  void send(Account account, List<Write> writes) {
-    int subscribes = Write.count(writes, Records.SUBSCRIBE);
+  private double roomForNewcomers(Door door, Windows windows) {
+    double churn = (double) BulkPace.CHURN_A_MILLI / gateways;
+    double room = churns * churn * YOUNG_MILLIS - windows.young;
+    double mostUnmatched = (door.isBulk() ? 1 : 2) * churn * LONGEST_WAY_MILLIS;
+    return isOverloaded ? Math.min(room, mostUnmatched - door.writer().unmatchedWrites) : room;
+  }
+
+  /** Notes that the first so many of these writes go. */
+  void send(Account account, List<Write> writes, int count) {
+    List<Write> sent = writes.subList(0, count);
+    int subscribes = Write.count(sent, Records.SUBSCRIBE);
     if (subscribes > 0) {
-      Valves valves = byWriter.computeIfAbsent(account.writer(), _ -> new Valves());
-      valves.usedAtMillis = reviewedAtMillis;
-      valves.newcomers.pass(subscribes);
-      valves.fills.pass((int) writes.stream().filter(FillDebtors::needsFill).count());
+      Windows windows =
+          byDoor.computeIfAbsent(Door.of(account, writes), _ -> new Windows(reviewedAtMillis));
+      windows.usedAtMillis = reviewedAtMillis;
+      windows.young += subscribes;
+      windows.unfilled.send((int) sent.stream().filter(FillDebtors::needsFill).count());
     }
   }
 
   /** Takes the first and the last position that some writes have got. */
   void stored(Account account, List<Write> writes, long first, long last) {
     if (writes.stream().anyMatch(FillDebtors::needsFill)) {
-      debtors.note(account.writer(), first, last);
+      debtors.note(account.writer(), first, last, reviewedAtMillis);
     }
   }
 }

@@ -124,21 +124,4 @@ class RestartSharesTest {
     assertThat(other.refused).isZero();
     assertThat(flood.refused).isPositive();
   }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aValveThatOpensPassesNoFewerThanWhileItWasShut(boolean hasHeld) {
-    Valve valve = new Valve(0);
-    if (hasHeld) {
-      valve.shut(10_000, 0.001);
-      valve.pass(valve.room(false));
-      valve.shut(10, 0.001);
-    }
-    valve.shut(500, 3);
-    int whileShut = valve.room(true);
-
-    valve.open(50, 3);
-
-    assertThat(valve.room(true)).isGreaterThanOrEqualTo(whileShut);
-  }
 }

@@ -101,7 +101,32 @@ class SurgeSharesTest {
     pipeline.run(10);
 
     assertThat(subscribes.refused).isZero();
+    assertThat(subscribes.worstMillis).isLessThan(1000);
+  }
+
+  /** The surge fits, but in its first second the posts take twice the time that there is. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norDoesOneThatTheSurgeItselfBrings(boolean hasKeys) {
+    Poster posts = pipeline.poster(40, 0.005).steadily(58_000);
+    Poster subscribes = pipeline.subscriber(0.002).steadily(2500);
+    if (!hasKeys) {
+      posts.withoutKey();
+      subscribes.withoutKey();
+    }
+    pipeline.run(15);
+
+    subscribes.aSecond = 32_500;
+    posts.millisEach = 0.034;
+    pipeline.run(1);
+    posts.millisEach = 0.005;
+    pipeline.run(9);
+
+    assertThat(subscribes.refused).isZero();
     assertThat(subscribes.worstMillis).isLessThan(2000);
+    subscribes.forget();
+    pipeline.run(1);
+    assertThat(subscribes.worstMillis).as("by its end").isLessThan(100);
   }
 
   @Test

@@ -1,0 +1,40 @@
+# The door goes by the present wait
+
+**Problem.** In the market's surge the matchers fell 430 ms behind for a moment. [The valve on newcomers](surge-door.md) shut, opened again at the rate that it had just had, and doubled that every 3 s.
+So newcomers waited 6 to 25 s and got 429 while cores were idle.
+
+**Choice.** No rate is learnt. A writer's young subscribes have a window whose width is a function of how late the usual posts are now. Its unfilled ones have the self-clocked window that bulk loads already had (`Backlog`).
+A window widens gradually only while subscribes wait for it. `Valve` is gone, and with it the threshold of 250 ms, the trickle, the reserve and the rule on what was "usually" passing.
+
+**Method.** `SurgeSharesTest` and `FillFloodTest`, which are simulations with one seed. *Too large* is the posts' worst wait in a surge that needs 150% of the matcher, over four kinds of caller; the bound is 2 s.
+*Before* and *inside* are the newcomers' worst waits in a surge that fits, with a slow second 3 s before it, or at its start. Times are ms.
+
+| newcomers | too large | before | inside |
+|---|--:|--:|--:|
+| The valves | 900 to 1,400 | 1,004 | 63,000 to 101,000 refused |
+| A window of the churn x (1 s / the posts' wait at the door)² | up to 4,091 | passed | |
+| The posts' own part of the lag counts too | 1,225 to 2,371 | 845 | |
+| That lateness fades over 1 s while subscribes wait | 1,206 to 2,181 | 1,037 | |
+| In its place, the window widens by 30,000 a second in each second | 1,040 to 1,591 | 513 | 2,353 to 3,646 |
+| The posts' wait counts less while the nodes have no queue | 995 to 1,591 | 51 | 2,331 to 2,622 |
+| **The same, squared, and with 1.5 s for 1 s** | 1,134 to 1,781 | 41 | 1,761 to 1,773 |
+
+The last row was picked from 16 sets of constants, of which 4 passed every case. The others missed a bound by up to a third. So the two bounds pull against each other, and the margins are about a tenth.
+**It costs the posts** up to 0.4 s more in a surge that does not fit.
+
+| fills: a flood of 3,300 a second, and a store that fills 960 | most results that wait; the bound is 2,500 |
+|---|--:|
+| The valve | about 1,100 |
+| A window only while a matcher reports arrears | 4,980 |
+| It stays while the writer waits for it, and what is unreported after 1 s counts as filled | 3,519 |
+| **The same with 1.5 s** | 2,317 |
+
+## Wrong guesses
+
+- **That a window could have no memory at all.** All who have waited then come at once, and their cost shows only afterwards. The posts waited 4 s. So a window forgets when its queue is empty, and not before.
+- **That a wait which fades would do.** The window then doubles at a fixed pace, and had reached 120,000 a second when the lag showed. Only a straight line is slow enough at the top and fast enough at the bottom.
+- **That posts wait only while the nodes are full.** After a slow second their price stays high for two more. They waited 1 s at the door while the matcher was 70% idle, and subscribes were held for them.
+
+## Not built
+
+A matcher could tell gateways of its unfilled results on the delivery link, within 100 ms and not 1 s. That window would need no gradual widening, but it is a new message, and the fills did not hold the last full runs.
