@@ -3,7 +3,7 @@
 **Problem.** In the market's surge the matchers fell 430 ms behind for a moment. [The valve on newcomers](surge-door.md) shut, opened again at the rate that it had just had, and doubled that every 3 s.
 So newcomers waited 6 to 25 s and got 429 while cores were idle.
 
-**Choice.** No rate is learnt. A writer's young subscribes have a window whose width is a function of how late the usual posts are now. Its unfilled ones have the self-clocked window that bulk loads already had (`Backlog`).
+**Choice.** No rate is learnt. A writer's young subscribes have a window whose width is a function of how late the usual posts are now. Its unfilled ones have the self-clocked window that bulk loads already had (`PacedWindow`).
 A window widens gradually only while subscribes wait for it. `Valve` is gone, and with it the threshold of 250 ms, the trickle, the reserve and the rule on what was "usually" passing.
 
 **Method.** `SurgeSharesTest` and `FillFloodTest`, which are simulations with one seed. *Too large* is the posts' worst wait in a surge that needs 150% of the matcher, over four kinds of caller; the bound is 2 s.
@@ -34,6 +34,7 @@ The last row was picked from 16 sets of constants, of which 4 passed every case.
 - **That a window could have no memory at all.** All who have waited then come at once, and their cost shows only afterwards. The posts waited 4 s. So a window forgets when its queue is empty, and not before.
 - **That a wait which fades would do.** The window then doubles at a fixed pace, and had reached 120,000 a second when the lag showed. Only a straight line is slow enough at the top and fast enough at the bottom.
 - **That posts wait only while the nodes are full.** After a slow second their price stays high for two more. They waited 1 s at the door while the matcher was 70% idle, and subscribes were held for them.
+- **That the window for overload could stay until its queue was empty.** A bulk load always has a queue. After one slow spell, a real load went on at 9,500 a second for 100 s. That window now widens too.
 
 ## Not built
 

@@ -16,28 +16,28 @@ final class BulkPace {
   /** Somewhat more than the churn of 40 million subscriptions. */
   static final int CHURN_A_MILLI = 3;
 
-  private final Backlog backlog;
+  private final PacedWindow window;
   private long surgeLeft = LARGEST_SURGE;
   private long reviewedAtMillis;
 
   BulkPace(long nowMillis) {
-    backlog = new Backlog(AIM_MILLIS, nowMillis);
+    window = new PacedWindow(AIM_MILLIS, nowMillis);
     reviewedAtMillis = nowMillis;
   }
 
   void send(int subscribes) {
-    backlog.send(subscribes);
+    window.send(subscribes);
     surgeLeft = Math.max(0, surgeLeft - subscribes);
   }
 
   void review(long slowestCopyMillis, long nowMillis) {
     surgeLeft = Math.min(LARGEST_SURGE, surgeLeft + CHURN_A_MILLI * (nowMillis - reviewedAtMillis));
     reviewedAtMillis = nowMillis;
-    backlog.review(slowestCopyMillis, nowMillis);
+    window.review(slowestCopyMillis, nowMillis);
   }
 
   /** Whether a request with so many subscribes must wait. */
   boolean holds(int subscribes) {
-    return subscribes > surgeLeft && backlog.waiting() > backlog.width();
+    return subscribes > surgeLeft && window.waiting() > window.width();
   }
 }

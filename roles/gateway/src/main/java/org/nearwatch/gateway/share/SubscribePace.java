@@ -43,14 +43,14 @@ final class SubscribePace {
   private static final int OCCASIONAL_FILLS = 1000;
 
   /** A writer's single subscribes have windows of their own, so a person passes a bulk load. */
-  private record Door(Account writer, boolean isBulk) {
-    static Door of(Account account, List<Write> writes) {
-      return new Door(account.writer(), account.isGreedy() || writes.size() > 1);
+  private record Entrance(Account writer, boolean isBulk) {
+    static Entrance of(Account account, List<Write> writes) {
+      return new Entrance(account.writer(), account.isGreedy() || writes.size() > 1);
     }
   }
 
   private static final class Windows {
-    final Backlog unfilled;
+    final PacedWindow unfilled;
     long owesFillsUntilMillis = Long.MIN_VALUE;
 
     /** The subscribes that it has sent, fading. */
@@ -59,11 +59,11 @@ final class SubscribePace {
     long usedAtMillis;
 
     Windows(long nowMillis) {
-      unfilled = new Backlog(FRESH_MILLIS, nowMillis);
+      unfilled = new PacedWindow(FRESH_MILLIS, nowMillis);
     }
   }
 
-  private final Map<Door, Windows> byDoor = new LinkedHashMap<>();
+  private final Map<Entrance, Windows> byEntrance = new LinkedHashMap<>();
   private final FillDebtors debtors = new FillDebtors();
   private int gateways = 1;
   private double crowdedMillis;
@@ -73,7 +73,10 @@ final class SubscribePace {
   private double churns = Double.POSITIVE_INFINITY;
 
   private long heldAtMillis;
-  private boolean isOverloaded;
+
+  /** How many subscribes a writer may have unmatched, in all gateways. Overload sets it. */
+  private double mostUnmatched = Double.POSITIVE_INFINITY;
+
   private long reviewedAtMillis;
 
   SubscribePace(long nowMillis) {
@@ -116,20 +119,24 @@ final class SubscribePace {
     reviewedAtMillis = nowMillis;
     heldAtMillis = held.isEmpty() ? heldAtMillis : nowMillis;
     boolean isHolding = nowMillis - heldAtMillis < LONGEST_WAY_MILLIS;
-    isOverloaded = isOverloaded ? overloadMillis > 0 || isHolding : overloadMillis > FRESH_MILLIS;
+    if (overloadMillis > (Double.isFinite(mostUnmatched) ? 0 : FRESH_MILLIS)) {
+      mostUnmatched = BulkPace.CHURN_A_MILLI * LONGEST_WAY_MILLIS;
+    } else {
+      mostUnmatched += isHolding ? millis : Double.POSITIVE_INFINITY;
+    }
     double lateMillis = fullness * fullness * Math.max(crowdedMillis, crowdedElsewhereMillis);
     double haste = Math.max(1, CHURN_ONLY_MILLIS / lateMillis);
     churns = isHolding ? Math.min(haste * haste, churns + millis / WIDENING_MILLIS) : haste * haste;
     crowdedMillis *= CROWDED_MILLIS / (CROWDED_MILLIS + millis);
-    byDoor.values().removeIf(each -> nowMillis - each.usedAtMillis > ShareLedger.FORGET_MILLIS);
-    byDoor.forEach(
-        (door, windows) -> {
+    byEntrance.values().removeIf(each -> nowMillis - each.usedAtMillis > ShareLedger.FORGET_MILLIS);
+    byEntrance.forEach(
+        (entrance, windows) -> {
           windows.young *= kept;
           windows.unfilled.review(
-              Math.max(ARREARS_MILLIS, debtors.lagMillis(door.writer(), nowMillis)), nowMillis);
-          if (debtors.has(door.writer())
+              Math.max(ARREARS_MILLIS, debtors.lagMillis(entrance.writer(), nowMillis)), nowMillis);
+          if (debtors.has(entrance.writer())
               || (owesFills(windows)
-                  && held.stream().anyMatch(each -> each.writer().equals(door.writer())))) {
+                  && held.stream().anyMatch(each -> each.writer().equals(entrance.writer())))) {
             windows.owesFillsUntilMillis = nowMillis + ARREARS_MILLIS;
           }
         });
@@ -141,12 +148,12 @@ final class SubscribePace {
 
   /** How many of these writes may go now, from the first on. */
   int room(Account account, List<Write> writes) {
-    Door door = Door.of(account, writes);
-    Windows windows = byDoor.get(door);
+    Entrance entrance = Entrance.of(account, writes);
+    Windows windows = byEntrance.get(entrance);
     if (windows == null) {
       return writes.size();
     }
-    double newcomers = roomForNewcomers(door, windows);
+    double newcomers = roomForNewcomers(entrance, windows);
     double fills =
         owesFills(windows)
             ? Math.max(OCCASIONAL_FILLS, windows.unfilled.width()) - windows.unfilled.waiting()
@@ -162,11 +169,10 @@ final class SubscribePace {
     return count;
   }
 
-  private double roomForNewcomers(Door door, Windows windows) {
-    double churn = (double) BulkPace.CHURN_A_MILLI / gateways;
-    double room = churns * churn * YOUNG_MILLIS - windows.young;
-    double mostUnmatched = (door.isBulk() ? 1 : 2) * churn * LONGEST_WAY_MILLIS;
-    return isOverloaded ? Math.min(room, mostUnmatched - door.writer().unmatchedWrites) : room;
+  private double roomForNewcomers(Entrance entrance, Windows windows) {
+    return Math.min(
+        churns * BulkPace.CHURN_A_MILLI * YOUNG_MILLIS / gateways - windows.young,
+        (entrance.isBulk() ? 1 : 2) * mostUnmatched / gateways - entrance.writer().unmatchedWrites);
   }
 
   /** Notes that the first so many of these writes go. */
@@ -175,7 +181,7 @@ final class SubscribePace {
     int subscribes = Write.count(sent, Records.SUBSCRIBE);
     if (subscribes > 0) {
       Windows windows =
-          byDoor.computeIfAbsent(Door.of(account, writes), _ -> new Windows(reviewedAtMillis));
+          byEntrance.computeIfAbsent(Entrance.of(account, writes), _ -> new Windows(reviewedAtMillis));
       windows.usedAtMillis = reviewedAtMillis;
       windows.young += subscribes;
       windows.unfilled.send((int) sent.stream().filter(FillDebtors::needsFill).count());

@@ -175,6 +175,27 @@ class SurgeSharesTest {
   }
 
   @Test
+  void anOverloadThatHasPassedDoesNotKeepABulkLoadSlow() {
+    pipeline.logMillis = 80;
+    Poster posts = pipeline.poster(40, 0.002).steadily(60_000);
+    Poster load = pipeline.subscriber(0.002).greedily(16, 1000);
+    pipeline.run(10);
+    long alone = load.sent / 10;
+    pipeline.speed = 0.05;
+    pipeline.billsShowTheLoad = false;
+    pipeline.run(10);
+    pipeline.billsShowTheLoad = true;
+    assertThat(posts.worstLagMillis).isGreaterThan(3000);
+    pipeline.speed = 1;
+    pipeline.run(30);
+
+    load.sent = 0;
+    pipeline.run(1);
+
+    assertThat(load.sent).isGreaterThan(alone / 2);
+  }
+
+  @Test
   void aHeapOfWithdrawalsDelaysNobodyElse() {
     Poster other = pipeline.poster(60, 0.015).steadily(20_000);
     pipeline.run(10);

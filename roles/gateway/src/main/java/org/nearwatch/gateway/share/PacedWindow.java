@@ -6,7 +6,7 @@ import java.util.ArrayDeque;
  * A window on the subscribes that some slower part of the cluster has yet to take. It clocks
  * itself: as many may wait as were taken within the lag that it aims at.
  */
-final class Backlog {
+final class PacedWindow {
   private record Mark(long atMillis, long sent) {}
 
   /** At most one for each review that the taker is behind by. */
@@ -18,7 +18,7 @@ final class Backlog {
   private double takenLately;
   private long reviewedAtMillis;
 
-  Backlog(double aimMillis, long nowMillis) {
+  PacedWindow(double aimMillis, long nowMillis) {
     this.aimMillis = aimMillis;
     reviewedAtMillis = nowMillis;
   }
