@@ -201,7 +201,9 @@ public final class FairShare {
   private Account lineOf(Submission request) {
     Account account = request.account();
     boolean isPerson = request.subscribes() == 1 && request.writes().size() == 1;
-    return allowance.isUsual(account) && !account.isGreedy() && !isPerson ? account.writer() : account;
+    return allowance.isUsual(account) && !account.isGreedy() && !isPerson
+        ? account.writer()
+        : account;
   }
 
   private double room(Submission request, int rivals) {

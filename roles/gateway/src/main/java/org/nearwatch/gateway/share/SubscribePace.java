@@ -27,7 +27,9 @@ final class SubscribePace {
   /** While posts are this late, only the churn gets in. At half of it, four times as many do. */
   private static final double CHURN_ONLY_MILLIS = 1500;
 
-  /** While subscribes wait, a window widens by one churn in this time: a whole surge in a second. */
+  /**
+   * While subscribes wait, a window widens by one churn in this time: a whole surge in a second.
+   */
   private static final double WIDENING_MILLIS = 100;
 
   /** Bridges the time between two requests that show how late the posts are. */
@@ -181,7 +183,8 @@ final class SubscribePace {
     int subscribes = Write.count(sent, Records.SUBSCRIBE);
     if (subscribes > 0) {
       Windows windows =
-          byEntrance.computeIfAbsent(Entrance.of(account, writes), _ -> new Windows(reviewedAtMillis));
+          byEntrance.computeIfAbsent(
+              Entrance.of(account, writes), _ -> new Windows(reviewedAtMillis));
       windows.usedAtMillis = reviewedAtMillis;
       windows.young += subscribes;
       windows.unfilled.send((int) sent.stream().filter(FillDebtors::needsFill).count());
