@@ -18,6 +18,11 @@ public interface Bodies {
   /** The record if it is in memory, as those lately stored or fetched are, and otherwise null. */
   byte @Nullable [] peek(int group, long position);
 
+  /** The same, but it may take some microseconds to look further. It never waits. */
+  default byte @Nullable [] readAtOnce(int group, long position) {
+    return peek(group, position);
+  }
+
   /**
    * Reads records off the loop, and calls back on it exactly once, never before this returns. The
    * answer has an element for each position, in the same order. Fetches take turns at the disk, so

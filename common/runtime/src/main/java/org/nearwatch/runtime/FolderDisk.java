@@ -10,13 +10,8 @@ import java.io.IOException;
 import java.io.SyncFailedException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandleProxies;
-import java.lang.invoke.MethodHandles;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
@@ -28,7 +23,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
@@ -38,8 +32,6 @@ import org.nearwatch.core.io.DiskFile;
 public final class FolderDisk implements Disk, Closeable {
   /** The JDK copies through a direct buffer as large as each call, and keeps it for the thread. */
   private static final int SLICE_BYTES = 1 << 20;
-
-  private static final int MADV_RANDOM = 1;
 
   private final Path folder;
   private final FileStore store;
@@ -214,6 +206,20 @@ public final class FolderDisk implements Disk, Closeable {
       }
     }
 
+    @Override
+    public void keepAtHand() throws IOException {
+      var _ = map();
+    }
+
+    @Override
+    public boolean readIfCached(long offset, byte[] into, int length, BooleanSupplier isSound)
+        throws IOException {
+      MemorySegment whole = mapped;
+      return whole != null
+          && whole.asSlice(offset, length).isLoaded()
+          && readChecked(offset, into, length, isSound);
+    }
+
     @SuppressWarnings("MustBeClosedChecker") // With the file.
     private synchronized MemorySegment map() throws IOException {
       MemorySegment whole = mapped;
@@ -221,29 +227,11 @@ public final class FolderDisk implements Disk, Closeable {
         mapping = Arena.ofShared();
         whole = channel.map(FileChannel.MapMode.READ_ONLY, 0, size, mapping);
         if (System.getProperty("os.name").equals("Linux")) {
-          adviseRandom(whole);
+          Madvise.random(whole);
         }
         mapped = whole;
       }
       return whole;
-    }
-
-    /** Else each page that is not cached would be read with 128 KiB or more round it. */
-    @SuppressWarnings("restricted")
-    private static void adviseRandom(MemorySegment whole) {
-      Linker linker = Linker.nativeLinker();
-      MethodHandle madvise =
-          linker.downcallHandle(
-              linker.defaultLookup().findOrThrow("madvise"),
-              FunctionDescriptor.of(
-                  ValueLayout.JAVA_INT,
-                  ValueLayout.ADDRESS,
-                  ValueLayout.JAVA_LONG,
-                  ValueLayout.JAVA_INT));
-      MethodHandle advise = MethodHandles.insertArguments(madvise, 0, whole, whole.byteSize());
-      var _ =
-          MethodHandleProxies.asInterfaceInstance(IntUnaryOperator.class, advise)
-              .applyAsInt(MADV_RANDOM);
     }
 
     private static ByteBuffer slice(byte[] data, int from, int length) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -35,6 +36,30 @@ class MappedReadTest {
         }
       }
     }
+  }
+
+  /** The system has no page of a hole until that is first read. */
+  @Test
+  void aLoopGetsOnlyWhatIsCachedOfAFileThatIsAtHand(@TempDir Path folder) throws IOException {
+    try (FolderDisk disk = new FolderDisk(folder)) {
+      try (var sparse = new RandomAccessFile(folder.resolve("files/f").toFile(), "rw")) {
+        sparse.setLength(1 << 24);
+      }
+      try (DiskFile file = disk.open("f")) {
+        file.read(100, read, 0, read.length);
+        assertThat(readsAtOnce(file, 100)).isFalse();
+
+        file.keepAtHand();
+        assertThat(readsAtOnce(file, 100)).isTrue();
+        assertThat(readsAtOnce(file, 15_000_000)).isFalse();
+        assertThat(file.readChecked(15_000_000, read, read.length, () -> true)).isTrue();
+        assertThat(readsAtOnce(file, 15_000_000)).isTrue();
+      }
+    }
+  }
+
+  private boolean readsAtOnce(DiskFile file, long offset) throws IOException {
+    return file.readIfCached(offset, read, read.length, () -> true);
   }
 
   private boolean reads(DiskFile file, long offset) throws IOException {

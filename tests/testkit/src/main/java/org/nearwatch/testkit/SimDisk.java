@@ -16,6 +16,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
@@ -25,6 +26,9 @@ import org.nearwatch.core.io.DiskFile;
 public final class SimDisk implements Disk {
   /** The capacity of a new disk, which nothing fills. */
   public static final long AMPLE_BYTES = 1L << 40;
+
+  /** Small, as tests' files are. */
+  private static final int PAGE_BYTES = 512;
 
   /** Unwinds a task whose process has ended in the middle of its work on the disk. */
   static final class Interruption extends Error {
@@ -269,6 +273,13 @@ public final class SimDisk implements Disk {
       }
       System.arraycopy(data, (int) offset, into, from, length);
       readBytes += length;
+    }
+
+    /** Every second page counts as cached, so that readers take both of their ways. */
+    @Override
+    public boolean readIfCached(long offset, byte[] into, int length, BooleanSupplier isSound)
+        throws IOException {
+      return offset / PAGE_BYTES % 2 == 1 && readChecked(offset, into, length, isSound);
     }
 
     @Override

@@ -24,6 +24,18 @@ public interface DiskFile extends Closeable {
     return isSound.getAsBoolean();
   }
 
+  /** Blocks. Prepares a file that no longer changes for {@link #readIfCached}. */
+  default void keepAtHand() throws IOException {}
+
+  /**
+   * The same as {@link #readChecked}, but it never waits for the disk, so a loop may call it. It is
+   * also false unless the system has the bytes in memory.
+   */
+  default boolean readIfCached(long offset, byte[] into, int length, BooleanSupplier isSound)
+      throws IOException {
+    return false;
+  }
+
   void truncate(long size) throws IOException;
 
   /**

@@ -360,7 +360,7 @@ final class FrameWriter {
   private byte @Nullable [] find(
       Request request, long position, int shard, Long2ObjectFunction<byte[]> fetched) {
     byte[] record = fetched.get(position);
-    record = record == null ? bodies.peek(request.copy.group, position) : record;
+    record = record == null ? bodies.readAtOnce(request.copy.group, position) : record;
     if (record == null) {
       missing.add(position);
       missingShards.add(shard);

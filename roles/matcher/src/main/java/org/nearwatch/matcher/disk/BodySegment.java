@@ -122,7 +122,9 @@ public final class BodySegment implements BodySource {
   static BodySegment open(Disk disk, String name) throws IOException {
     DiskFile file = disk.open(name);
     try {
-      return open(name, file);
+      BodySegment segment = open(name, file);
+      file.keepAtHand();
+      return segment;
     } catch (IOException | RuntimeException e) {
       file.close();
       throw e;
@@ -212,7 +214,11 @@ public final class BodySegment implements BodySource {
 
   /** Whether it has the body, and has yet to fail a read. It does not look at the disk. */
   boolean isTrustedFor(long position) {
-    return !failed && overlaps(position, position) && find(position) != null;
+    return overlaps(position, position) && findIfTrusted(position) != null;
+  }
+
+  BodyIndex.@Nullable Cursor findIfTrusted(long position) {
+    return failed ? null : find(position);
   }
 
   /** The room that a body takes, or 0 if it is not here. It does not look at the disk. */
@@ -244,6 +250,21 @@ public final class BodySegment implements BodySource {
     }
     failed = true;
     return null;
+  }
+
+  /**
+   * The record if that needs no wait for the disk. Any fault is left for {@link #read} to find.
+   */
+  byte @Nullable [] readIfCached(BodyIndex.Cursor body) {
+    byte[] entry = new byte[body.bytes];
+    int length = entry.length - Integer.BYTES;
+    try {
+      return file.readIfCached(body.offset, entry, entry.length, () -> isSound(entry, 0, length))
+          ? Arrays.copyOf(entry, length)
+          : null;
+    } catch (IOException e) {
+      return null;
+    }
   }
 
   /** Whether one more fault could hide all its bodies, so that it should be written again. */

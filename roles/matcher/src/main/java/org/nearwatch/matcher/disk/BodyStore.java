@@ -79,6 +79,8 @@ public final class BodyStore {
   /** Newest first. The list is replaced and never changed, so other threads may hold it. */
   private List<BodySegment> segments = List.of();
 
+  private FileFinder finder = new FileFinder(segments);
+
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
 
   private final Provenance provenance;
@@ -137,6 +139,7 @@ public final class BodyStore {
     replace(segments.stream().filter(provenance::cutsAll).toList(), List.of());
     segments =
         segments.stream().map(file -> file.through(provenance.through(file.name()))).toList();
+    finder = new FileFinder(segments);
   }
 
   /** No file from before the start has a later body. */
@@ -238,12 +241,7 @@ public final class BodyStore {
   }
 
   private boolean isSealed(long position) {
-    for (BodySegment file : segments) {
-      if (file.isTrustedFor(position)) {
-        return true;
-      }
-    }
-    return unwritten.stream().anyMatch(buffer -> buffer.has(position));
+    return finder.has(position) || unwritten.stream().anyMatch(buffer -> buffer.has(position));
   }
 
   /** Whether a record is stored just now. It does not look at the disk. */
@@ -274,6 +272,12 @@ public final class BodyStore {
       record = buffers.get(i).read(position);
     }
     return record != null ? record : coldReads.cached(position);
+  }
+
+  /** The same, or else from a file if the system has that part of it in memory. */
+  public byte @Nullable [] readAtOnce(long position) {
+    byte[] record = peek(position);
+    return record != null ? record : finder.readIfCached(position);
   }
 
   /**
@@ -506,6 +510,7 @@ public final class BodyStore {
     changed.addAll(added);
     changed.sort(BodySegment.NEWEST_FIRST);
     segments = List.copyOf(changed);
+    finder = new FileFinder(segments);
     diskBytes = segments.stream().mapToLong(BodySegment::fileBytes).sum();
     discard(removed);
   }

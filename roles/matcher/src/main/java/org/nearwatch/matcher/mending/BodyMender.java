@@ -115,6 +115,11 @@ public final class BodyMender implements Bodies {
   }
 
   @Override
+  public byte @Nullable [] readAtOnce(int group, long position) {
+    return store.readAtOnce(position);
+  }
+
+  @Override
   public void fetch(int group, long[] positions, Consumer<byte[] @Nullable []> done) {
     store.fetchPromptly(
         positions,

@@ -69,6 +69,12 @@ public final class Borrower implements Bodies {
   }
 
   @Override
+  public byte @Nullable [] readAtOnce(int group, long position) {
+    byte[] record = recent.peek(position);
+    return record == null ? own.readAtOnce(group, position) : record;
+  }
+
+  @Override
   public void fetch(int group, long[] positions, Consumer<byte[] @Nullable []> done) {
     own.fetch(group, positions, done);
   }

@@ -117,6 +117,30 @@ class StorageTest {
   }
 
   @Test
+  void bodiesOnCachedPagesAreReadAtOnceUnlessTheDiskFails() {
+    for (int first = 1; first < 900; first += 300) {
+      put(first, first + 299);
+      save(first, first + 299, range(first, first + 299));
+    }
+    restart();
+    int found = 0;
+    for (int i = 0; i < 900; i++) {
+      long position = 1 + (i * 301L) % 900;
+      byte[] record = storage.bodies().readAtOnce(position);
+      if (record != null) {
+        assertThat(record).isEqualTo(body(position));
+        found++;
+      }
+    }
+    assertThat(found).isBetween(400, 500);
+    assertThat(storage.bodies().readAtOnce(901)).isNull();
+
+    node.disk().failReads("bodies");
+    assertThat(LongStream.of(range(1, 900)).mapToObj(storage.bodies()::readAtOnce))
+        .containsOnlyNulls();
+  }
+
+  @Test
   void aShortFetchOvertakesALongOne() {
     put(1, 5000);
     save(1, 5000, range(1, 5000));
