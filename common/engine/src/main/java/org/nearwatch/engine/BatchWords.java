@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
+import org.nearwatch.core.record.StandIn;
 
 /**
  * All that a probe needs to know of each word of a batch's posts and removes, in half a cache line.
@@ -23,6 +24,7 @@ final class BatchWords {
   private long[] words = {};
   private @Nullable Object filling;
   private int records;
+  private boolean hasBlindRemoves;
 
   private long[] subjects = {};
   private int[] starts = {};
@@ -33,6 +35,7 @@ final class BatchWords {
     if (!batch.filling().equals(filling)) {
       filling = batch.filling();
       records = 0;
+      hasBlindRemoves = false;
     }
     if (records < batch.size()) {
       read(batch);
@@ -54,6 +57,7 @@ final class BatchWords {
       }
       if (batch.kind(post) == Records.REMOVE) {
         subjects[post] = Removal.post(batch.array(post), batch.offset(post));
+        hasBlindRemoves |= StandIn.isBlindRemove(batch.array(post), batch.offset(post));
       }
       long xy = pair(Balls.coordinate(vectors[3 * post]), Balls.coordinate(vectors[3 * post + 1]));
       long zPost = pair(Balls.coordinate(vectors[3 * post + 2]), post);
@@ -67,6 +71,11 @@ final class BatchWords {
       }
     }
     records = batch.size();
+  }
+
+  boolean hasBlindRemoves(RecordBatch batch) {
+    follow(batch);
+    return hasBlindRemoves;
   }
 
   /** The position of the post that a remove names. */

@@ -129,7 +129,8 @@ final class Candidates {
       int i = q.finalist[f];
       int remove = q.post[q.visitor[q.visit[i]]];
       long post = q.words.subject(remove);
-      judge.reaches.remove(records.page(q.record[i]), Arena.at(q.record[i]), q.key[i], post);
+      judge.reaches.remove(
+ records.page(q.record[i]), Arena.at(q.record[i]), q.key[i], post, batch.position(remove));
     }
   }
 

@@ -3,8 +3,8 @@ package org.nearwatch.engine;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntIterator;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -151,27 +151,28 @@ public final class Engine {
         removeBlindly(batch, picks, firstPost, post);
       }
       push(batch, picks, firstPost, post, Records.POST);
-      judge.reaches.dateReturns(store.subscriptions, batch, picks, firstPost, post);
+      judge.reaches.dateReturns(store.subscriptions);
     }
   }
 
   /** The remove of a {@link StandIn} has no words to find its subscriptions by. */
   private void removeBlindly(RecordBatch batch, Picks picks, int fromPost, int toPost) {
-    LongSet posts = null;
+    if (!Queues.ofThisThread().words.hasBlindRemoves(batch)) {
+      return;
+    }
+    Long2LongMap posts = new Long2LongOpenHashMap();
     for (int i = fromPost; i < toPost; i++) {
       int pick = picks.post(i);
-      if (batch.kind(pick) == Records.REMOVE
-          && StandIn.isBlindRemove(batch.array(pick), batch.offset(pick))) {
-        posts = posts == null ? new LongOpenHashSet() : posts;
-        posts.add(Removal.post(batch.array(pick), batch.offset(pick)));
+      if (StandIn.isBlindRemove(batch.array(pick), batch.offset(pick))) {
+        posts.put(Removal.post(batch.array(pick), batch.offset(pick)), batch.position(pick));
       }
     }
-    if (posts != null) {
+    if (!posts.isEmpty()) {
       removeEverywhere(posts);
     }
   }
 
-  private void removeEverywhere(LongSet posts) {
+  private void removeEverywhere(Long2LongMap posts) {
     store.subscriptions.forEach(
         record -> {
           if (Subscriptions.has(page(record), Arena.at(record), Subscriptions.SPARED)) {

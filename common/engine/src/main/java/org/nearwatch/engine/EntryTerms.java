@@ -43,7 +43,7 @@ final class EntryTerms {
     }
     byte[] page = subscriptions.arena.page(record);
     int at = Arena.at(record);
-    long terms = Subscriptions.termMarks(page, at);
+    long terms = Subscriptions.filled(page, at) == 0 ? 0 : Subscriptions.termMarks(page, at);
     for (int i = Subscriptions.filled(page, at) - 1; i >= 0; i--) {
       marks.add(Subscriptions.post(page, at, i), terms);
     }
@@ -52,9 +52,10 @@ final class EntryTerms {
   /** Hears what a run of removes came to. Marking an entry costs about a twentieth of a probe. */
   void review(int probes, long removals) {
     futile = Math.max(0, futile + probes - FAIR_PROBES * removals);
-    if (futile > subscriptions.referenceLimit() / ENTRIES_A_LONG) {
+    int longs = subscriptions.awakePlaces() / ENTRIES_A_LONG;
+    if (futile > longs + subscriptions.byPosition.size() / ENTRIES_A_LONG) {
       futile = 0;
-      marks = new TermMarks(1 + subscriptions.referenceLimit() / ENTRIES_A_LONG);
+      marks = new TermMarks(1 + longs);
       subscriptions.forEachInMemory(this::tookAll);
     }
   }

@@ -1,7 +1,7 @@
 package org.nearwatch.engine;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.RecordBatch;
 
@@ -43,14 +43,11 @@ final class Reaches {
     tickEnd = end;
   }
 
-  /** Dates the {@link Returns} anew, once these picks of the tick have been applied. */
-  void dateReturns(Subscriptions all, RecordBatch batch, Picks picks, int fromPost, int toPost) {
+  /** Dates the {@link Returns} anew, once a batch's part of the tick has been applied. */
+  void dateReturns(Subscriptions all) {
     Returns found = returns;
     if (found == null) {
       return;
-    }
-    for (int i = fromPost; i < toPost; i++) {
-      found.place(batch, picks.post(i));
     }
     for (long subscription : found.suspects) {
       int record = all.find(subscription);
@@ -131,28 +128,29 @@ final class Reaches {
     return true;
   }
 
-  /** Takes out a post, if the list has it. */
-  void remove(byte[] page, int at, long key, long position) {
+  /** Takes out a post, if the list has it. {@code removedAt} is the position of its remove. */
+  void remove(byte[] page, int at, long key, long position, long removedAt) {
     int nearer = Subscriptions.nearer(page, at, key, position);
     if (nearer < Subscriptions.filled(page, at)
         && Subscriptions.post(page, at, nearer) == position) {
-      removeEntry(page, at, nearer);
+      removeEntry(page, at, nearer, removedAt);
     }
   }
 
-  /** Takes out whichever of these posts the list has. */
-  void removeAll(byte[] page, int at, LongSet posts) {
+  /** Takes out whichever of these posts the list has. Each comes with its remove's position. */
+  void removeAll(byte[] page, int at, Long2LongMap posts) {
     for (int nearer = Subscriptions.filled(page, at) - 1; nearer >= 0; nearer--) {
-      if (posts.contains(Subscriptions.post(page, at, nearer))) {
-        removeEntry(page, at, nearer);
+      long removedAt = posts.get(Subscriptions.post(page, at, nearer));
+      if (removedAt != 0) {
+        removeEntry(page, at, nearer, removedAt);
       }
     }
   }
 
-  private void removeEntry(byte[] page, int at, int nearer) {
+  private void removeEntry(byte[] page, int at, int nearer, long removedAt) {
     judge.removals++;
     returns = returns == null ? new Returns() : returns;
-    returns.loses(page, at, nearer);
+    returns.loses(page, at, nearer, removedAt);
     if (nearer < Spares.shown(page, at)) {
       hide(page, at, nearer);
       if (!Subscriptions.has(page, at, Subscriptions.SHORT)) {

@@ -1,8 +1,8 @@
 package org.nearwatch.engine;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.Arrays;
 import java.util.List;
 import org.nearwatch.core.record.RecordBatch;
@@ -17,7 +17,7 @@ final class RemovedPosts {
 
   private final RecordBatch batch;
   private final Judge judge;
-  private final LongSet all;
+  private final Long2LongMap all;
 
   // Those of the newest posts first.
   private final int[] removes;
@@ -32,7 +32,10 @@ final class RemovedPosts {
     IntArrays.quickSort(removes, (a, b) -> Long.compare(words.subject(b), words.subject(a)));
     posts = new long[removes.length];
     Arrays.setAll(posts, i -> words.subject(removes[i]));
-    all = new LongOpenHashSet(posts);
+    all = new Long2LongOpenHashMap(posts.length);
+    for (int i = 0; i < posts.length; i++) {
+      all.put(posts[i], batch.position(removes[i]));
+    }
   }
 
   /** Takes whichever of the posts a subscription has out of its list. */
@@ -49,7 +52,7 @@ final class RemovedPosts {
     for (int i = 0; i < posts.length && posts[i] > after; i++) {
       long key = Judge.key(page, at, batch.vectors(), removes[i]);
       if (Subscriptions.mayLose(page, at, key, posts[i])) {
-        judge.reaches.remove(page, at, key, posts[i]);
+        judge.reaches.remove(page, at, key, posts[i], batch.position(removes[i]));
       }
     }
   }

@@ -17,7 +17,7 @@ import org.nearwatch.core.record.Removal;
  * later remove let them in again. An engine takes the removes first, so it never sees them go.
  */
 final class Returns {
-  private record Removed(long key, long post) {}
+  private record Removed(long key, long post, long removedAt) {}
 
   /** The subscriptions that have both lost a post and gained a match. */
   final LongSet suspects = new LongLinkedOpenHashSet(0);
@@ -25,29 +25,20 @@ final class Returns {
   /** By subscription. */
   private final Long2ObjectMap<List<Removed>> removed = new Long2ObjectOpenHashMap<>(0);
 
-  /** By post, the position of its remove. */
-  private final Long2LongMap removedAt = new Long2LongOpenHashMap(0);
-
-  /** Notes that the match or spare that has so many nearer ones is being removed. */
-  void loses(byte[] page, int at, int nearer) {
+  /** Notes that the remove at a position takes the match or spare that has so many nearer ones. */
+  void loses(byte[] page, int at, int nearer, long position) {
     removed
         .computeIfAbsent(Subscriptions.position(page, at), _ -> new ArrayList<>(1))
         .add(
             new Removed(
-                Subscriptions.keyOf(page, at, nearer), Subscriptions.post(page, at, nearer)));
+                Subscriptions.keyOf(page, at, nearer),
+                Subscriptions.post(page, at, nearer),
+                position));
   }
 
   void gains(long subscription) {
     if (removed.containsKey(subscription)) {
       suspects.add(subscription);
-    }
-  }
-
-  /** Notes where a record lies, if it is a remove. */
-  void place(RecordBatch batch, int record) {
-    if (batch.kind(record) == Records.REMOVE) {
-      removedAt.put(
-          Removal.post(batch.array(record), batch.offset(record)), batch.position(record));
     }
   }
 
@@ -72,7 +63,7 @@ final class Returns {
     long post = Subscriptions.post(page, at, nearer);
     for (Removed gone : removed.getOrDefault(Subscriptions.position(page, at), List.of())) {
       boolean isNearer = gone.key < key || (gone.key == key && gone.post < post);
-      count += isNearer && gone.post <= position && position < removedAt.get(gone.post) ? 1 : 0;
+      count += isNearer && gone.post <= position && position < gone.removedAt ? 1 : 0;
     }
     return count;
   }

@@ -96,6 +96,7 @@ final class Subscriptions {
   final Long2LongMap revisedAt = new Long2LongOpenHashMap(0);
 
   private int referenceLimit;
+  private int awakePlaces;
   private int spared;
   private int filtered;
   private int sleepers;
@@ -235,6 +236,7 @@ final class Subscriptions {
 
   private void count(byte[] page, int at, int sign) {
     referenceLimit += sign * (1 + places(page, at));
+    awakePlaces += isAsleep(page, at) ? 0 : sign * places(page, at);
     spared += has(page, at, SPARED) ? sign : 0;
     filtered += has(page, at, FILTERED) ? sign : 0;
     sleepers += isAsleep(page, at) ? sign : 0;
@@ -310,6 +312,11 @@ final class Subscriptions {
   /** The number of subscriptions and of the posts that their lists would hold when full. */
   int referenceLimit() {
     return referenceLimit;
+  }
+
+  /** How many posts the lists of those that are not asleep would hold when full. */
+  int awakePlaces() {
+    return awakePlaces;
   }
 
   /** Visits every record, in an order that has nothing to do with their content. */

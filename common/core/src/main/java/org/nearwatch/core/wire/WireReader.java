@@ -94,6 +94,10 @@ public final class WireReader {
 
   /** A varint that must be a non-negative int. */
   public int varint() {
+    return at < end && data[at] >= 0 ? data[at++] : longerVarint();
+  }
+
+  private int longerVarint() {
     long value = varlong();
     if (value < 0 || value > Integer.MAX_VALUE) {
       throw new MalformedException(value + " is out of range for a count or an id");
