@@ -130,7 +130,7 @@ final class Candidates {
       int remove = q.post[q.visitor[q.visit[i]]];
       long post = q.words.subject(remove);
       judge.reaches.remove(
- records.page(q.record[i]), Arena.at(q.record[i]), q.key[i], post, batch.position(remove));
+          records.page(q.record[i]), Arena.at(q.record[i]), q.key[i], post, batch.position(remove));
     }
   }
 

@@ -1,9 +1,8 @@
 package org.nearwatch.engine;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
-import org.nearwatch.core.record.RecordBatch;
 
 /**
  * The rules for a subscription with {@link Spares}. Its list has every live match within its

@@ -1,16 +1,11 @@
 package org.nearwatch.engine;
 
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
-import org.nearwatch.core.record.RecordBatch;
-import org.nearwatch.core.record.Records;
-import org.nearwatch.core.record.Removal;
 
 /**
  * Finds the matches that left a result and came back within one tick: a post pushed them out, and a

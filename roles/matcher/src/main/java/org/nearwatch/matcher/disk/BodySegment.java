@@ -252,9 +252,7 @@ public final class BodySegment implements BodySource {
     return null;
   }
 
-  /**
-   * The record if that needs no wait for the disk. Any fault is left for {@link #read} to find.
-   */
+  /** The record if that needs no wait for the disk. Any fault is left for {@link #read} to find. */
   byte @Nullable [] readIfCached(BodyIndex.Cursor body) {
     byte[] entry = new byte[body.bytes];
     int length = entry.length - Integer.BYTES;
