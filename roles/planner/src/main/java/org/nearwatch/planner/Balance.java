@@ -74,7 +74,7 @@ final class Balance {
       }
       layout.move(move.group(), from, move.to(), reason(layout, from, move.to()));
     }
-    from.stuck = from.outgoing == 0 && Score.work(layout, from, 0) > layout.rules.deadBand();
+    from.stuck = from.outgoing == 0 && Score.work(layout, from, 0) > layout.band;
   }
 
   private @Nullable Move bestMove(
@@ -123,7 +123,7 @@ final class Balance {
 
   /** Whether a part of the group could go to a matcher that has clearly less. */
   static boolean couldShedPart(Layout layout, PlannedGroup group, PlannedMatcher from) {
-    double below = from.excess() - layout.rules.deadBand() * layout.unit;
+    double below = from.excess() - layout.band * layout.unit;
     return receivers(layout, group, from, false).stream()
         .anyMatch(to -> to.isCalm() && to.excess() < below);
   }

@@ -41,6 +41,14 @@ final class Layout {
   /** How far a place reaches to either side in the tree, in longest runs. */
   private static final double REACH = 2.5;
 
+  /**
+   * Among more matchers than this a post seldom finds two of its groups on one by chance, so runs
+   * grow with them, up to {@link #MOST_RUNS} times.
+   */
+  private static final int MATCHERS_A_RUN = 150;
+
+  private static final double MOST_RUNS = 2;
+
   final Plan plan;
   final PlannerRules rules;
   final Moves moves;
@@ -67,6 +75,12 @@ final class Layout {
    * little to do even at the peak, and bounds that suit a few would hide all of it.
    */
   final double grain;
+
+  /**
+   * How far above its share a matcher may be, in units. Of hundreds some are always at the edge,
+   * and beyond it by their noise, so there it is a third less.
+   */
+  final double band;
 
   final double meanLoad;
 
@@ -105,6 +119,7 @@ final class Layout {
 
   private final Map<String, PlannedMatcher> matchersByName = new HashMap<>();
   private final LoadBook book;
+  private final CostModel model;
   private int nextGroupId;
 
   Layout(
@@ -118,6 +133,7 @@ final class Layout {
     this.plan = plan;
     this.rules = rules;
     this.book = book;
+    model = book.weights();
     this.moves = moves;
     nextGroupId = plan.nextGroupId();
     stalled = lag.isStalled();
@@ -136,6 +152,7 @@ final class Layout {
     }
     working = Math.max(1, matchers.stream().filter(PlannedMatcher::isWorking).count());
     grain = Math.min(1, (double) Splitting.FEW_MATCHERS / working);
+    band = rules.deadBand() * (2 + grain) / 3;
     weigh();
     meanLoad = matchers.stream().mapToDouble(matcher -> matcher.load).sum() / working;
     idle =
@@ -251,7 +268,6 @@ final class Layout {
    * wherever it is sent. A matcher's load uses its own sharing.
    */
   private void weigh() {
-    CostModel model = book.model();
     double receipts = 0;
     double received = 0;
     double other = 0;
@@ -287,7 +303,7 @@ final class Layout {
 
   private double receiptLoad(PlannedGroup group) {
     return group.estimate.forecast().get(CostCause.RECEIPT)
-        * book.model().seconds(CostCause.RECEIPT);
+        * model.seconds(CostCause.RECEIPT);
   }
 
   /**
@@ -295,7 +311,8 @@ final class Layout {
    * place. Neighbours share their posts, but a hotspot also falls on all of them at once.
    */
   int liking(PlannedGroup group, PlannedMatcher matcher) {
-    double most = rules.longestRun() * population;
+    double longer = Math.clamp((double) working / MATCHERS_A_RUN, 1, MOST_RUNS);
+    double most = longer * rules.longestRun() * population;
     long local = group.localSize(matcher, REACH * most);
     return local > Math.max(most, group.size()) ? -1 : group.neighboursOn(matcher);
   }

@@ -62,7 +62,10 @@ final class LoadBook {
   private final Map<String, Double> slowness = new HashMap<>();
   final MatcherStrain strain = new MatcherStrain();
   private final CostFit fit = new CostFit();
-  private double speedWeight = 1;
+
+  /** From 0, if only counted work matters, to 1, if only measured time does. */
+  private double timeWeight = 1;
+
   private CostModel model = CostModel.USUAL;
   private long now = Long.MIN_VALUE / 2;
 
@@ -121,15 +124,23 @@ final class LoadBook {
 
   /** The factor on the load of a matcher for the speed of its machine, and for its lag. */
   double handicap(String matcher) {
-    return (1 + speedWeight * (slowness.getOrDefault(matcher, 1.0) - 1)) * strain.of(matcher);
+    return (1 + timeWeight * (slowness.getOrDefault(matcher, 1.0) - 1)) * strain.of(matcher);
   }
 
   /**
-   * Lets machines' speeds count less as the mean load falls below the floor. The slowest then has
-   * time enough, and what is measured is mostly how cold the caches are.
+   * Lets measured time count only as the mean load rises from twice the floor to four times. Below
+   * that the slowest machine has time enough, and what is measured is mostly how cold the caches
+   * are, so moves that follow it gain nothing. See journal/placement-many-matchers.md.
    */
-  void weighSpeeds(double meanLoad, double floor) {
-    speedWeight = meanLoad < floor ? meanLoad / floor : 1;
+  void weighTime(double meanLoad, double floor) {
+    timeWeight = floor > 0 ? Math.clamp(meanLoad / (2 * floor) - 1, 0, 1) : 1;
+  }
+
+  /** The prices by which groups are weighed. All together weigh what they do at the fitted ones. */
+  CostModel weights() {
+    Work all = new Work();
+    estimates.values().forEach(estimate -> all.add(estimate.forecast(), 1));
+    return model.withProportionsTrusted(timeWeight, all);
   }
 
   CostModel model() {

@@ -216,7 +216,7 @@ public final class Planner {
       layout.steps.add(new Step.SetCopies(layout.copies));
     }
     book.strain.review(layout, lag, now);
-    book.weighSpeeds(layout.meanLoad, rules.leastUnit());
+    book.weighTime(layout.meanLoad, rules.leastUnit());
     layout.steps.addAll(new ShardPlacement(plan, roster, liveness).steps());
     List<Ask> asks = List.of();
     layout.growing = isGrowing(layout, now);

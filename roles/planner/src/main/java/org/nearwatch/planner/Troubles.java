@@ -41,19 +41,19 @@ final class Troubles {
     double total = layout.meanLoad * layout.working;
     peak = Math.max(total, peak * StrictMath.exp(Math.min(0, lastMillis - now) / EBB_MILLIS));
     double ebb = (peak - total) / layout.working;
-    double band = layout.idle && !layout.growing ? IDLE_BAND : layout.rules.deadBand();
+    double band = layout.idle && !layout.growing ? IDLE_BAND : layout.band;
     // A fast machine may lack the memory for its share. All others are then above theirs, at the
     // edge of the band, and would pass groups round for ever. So the band begins at the median.
     double median = matchers.isEmpty() ? 0 : matchers.get(matchers.size() / 2).excess();
-    double usual = Math.clamp(median, 0, layout.rules.deadBand() * layout.unit);
+    double usual = Math.clamp(median, 0, layout.band * layout.unit);
     Map<String, Trouble> next = new HashMap<>();
     for (PlannedMatcher matcher : matchers) {
       double doubt = matcher.drowning ? 0 : ebb + 2 * Math.sqrt(matcher.variance);
       double work = (matcher.excess() - doubt - (matcher.drowning ? 0 : usual)) / layout.unit;
       // Relative to its share and not to the unit, so that a light load is spread too.
       double want = matcher.share > 0 ? 1 - 2 * (matcher.load + ebb) / matcher.share : 0;
-      // Or it is two bands short, which the others must make up for.
-      want = Math.max(want, (-matcher.excess() - doubt) / layout.unit - band);
+      // Or it is two bands short, which the others must make up for. Hundreds hardly feel that.
+      want = Math.max(want, (-matcher.excess() - doubt) / layout.unit - band / layout.grain);
       double memory = Score.memory(layout, matcher, 0);
       boolean waits = layout.surging || (layout.stalled && !matcher.drowning);
       double over = Math.max(work > band && !waits ? work : 0, memory);
@@ -61,7 +61,7 @@ final class Troubles {
       Trouble last = troubles.get(matcher.name);
       if (last != null && last.sum() >= PATIENCE && isMending(layout, matcher, last.starved())) {
         next.put(matcher.name, last);
-      } else if (worst > layout.rules.deadBand()) {
+      } else if (worst > layout.band) {
         double sum = last == null ? 0 : last.sum();
         // A planner that was frozen has watched nothing meanwhile.
         double seconds = Math.min(1, (now - lastMillis) / 1e3);

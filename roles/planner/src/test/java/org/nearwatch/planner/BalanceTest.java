@@ -84,6 +84,22 @@ class BalanceTest {
     assertThat(rig.imbalance()).isLessThan(1.25);
   }
 
+  @Test
+  void speedsThatDriftMoveNothingWhileTheSlowestHasTimeToSpare() {
+    Rig rig = new Rig(40, 40, 6);
+    rig.loadOfBlock = _ -> EVEN / 7;
+    rig.run(120);
+    assertThat(rig.meanLoad()).isBetween(0.06, 0.08);
+    rig.steps.clear();
+
+    for (int i = 0; i < 40; i++) {
+      rig.slowness.put("m" + i, i % 4 == 0 ? 0.6 : 1.4);
+    }
+    rig.run(120);
+
+    assertThat(rig.steps(Step.AddCopy.class)).isEmpty();
+  }
+
   private static double shareBesideANeighbour(Rig rig) {
     List<Integer> order = rig.plan.lanes().getFirst().groups();
     int together = 0;

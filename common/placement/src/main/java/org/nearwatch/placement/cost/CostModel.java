@@ -22,6 +22,15 @@ public final class CostModel {
     return new CostModel(prices);
   }
 
+  /**
+   * Prices that put the same cost on some work, but whose proportions are these only by {@code
+   * weight}, and otherwise the usual ones.
+   */
+  public CostModel withProportionsTrusted(double weight, Work work) {
+    double scale = USUAL.cost(work) > 0 ? cost(work) / USUAL.cost(work) : 1;
+    return of(cause -> weight * seconds(cause) + (1 - weight) * scale * USUAL.seconds(cause));
+  }
+
   public double seconds(CostCause cause) {
     return prices.get(cause);
   }
