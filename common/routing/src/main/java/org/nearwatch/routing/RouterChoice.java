@@ -57,17 +57,18 @@ final class RouterChoice {
   }
 
   void follow(Plan latest) {
+    boolean sameMembers = latest.members().equals(plan.members());
     plan = latest;
-    sets = divide();
-    order = sets.orderFor(self);
+    if (!sameMembers) {
+      sets = divide();
+      order = sets.orderFor(self);
+    }
     adopt();
   }
 
   private RouterSets divide() {
-    List<NodeSpec> routers = nodes(Role.ROUTER);
     int setting = cluster.settings().getInt(Setting.ROUTER_SETS);
-    return new RouterSets(
-        routers, RouterSets.count(setting, routers.size(), nodes(Role.MATCHER).size()));
+    return new RouterSets(setting, nodes(Role.ROUTER), nodes(Role.MATCHER));
   }
 
   /** With those that are draining, so that a restart in turn changes no set. */
@@ -139,7 +140,7 @@ final class RouterChoice {
             .limit(2)
             .toList();
     String leader = oldest.get(Math.floorMod(group, oldest.size())).matcher();
-    return sets.orderFor(leader).getFirst().equals(order.getFirst());
+    return sets.setOf(leader) == order.getFirst();
   }
 
   private static List<Address> addresses(List<NodeSpec> routers) {

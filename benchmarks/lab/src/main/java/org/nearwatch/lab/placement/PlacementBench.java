@@ -15,6 +15,7 @@ import java.util.function.ToDoubleBiFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.bench.chart.LineChart;
+import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.plan.Annex;
 import org.nearwatch.core.plan.Branch;
@@ -86,7 +87,7 @@ public final class PlacementBench implements Callable<Integer> {
   int routers;
 
   @Option(names = "--router-sets", description = "As the setting router_sets (${DEFAULT-VALUE}).")
-  int routerSets = 1;
+  int routerSets = Settings.DEFAULTS.getInt(Setting.ROUTER_SETS);
 
   @Option(names = "--threads", description = "Threads that do the work (${DEFAULT-VALUE}).")
   int threads = Math.min(12, Runtime.getRuntime().availableProcessors());
@@ -212,7 +213,7 @@ public final class PlacementBench implements Callable<Integer> {
             StaticPlacement.matchersRun(strategy, matchers),
             strategy == Strategy.HASH_BROADCAST,
             new RouterLoad(
-                routerCount, RouterSets.count(routerSets, routerCount, matchers), boxMillis),
+                routerCount, RouterSets.count(routerSets, PlannedPlacement.routers(routerCount), matchers), boxMillis),
             pool,
             -1000L * traffic.loadSeconds());
     Placement placement =

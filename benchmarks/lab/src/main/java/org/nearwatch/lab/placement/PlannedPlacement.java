@@ -76,9 +76,7 @@ final class PlannedPlacement implements Placement {
     for (int i = 0; i < 3; i++) {
       nodes.add(node("log-" + i, Role.LOG));
     }
-    for (int i = 0; i < cluster.routerLoad.routers; i++) {
-      nodes.add(node("router-" + i, Role.ROUTER));
-    }
+    nodes.addAll(routers(cluster.routerLoad.routers));
     for (SimMatcher matcher : cluster.matchers) {
       nodes.add(node(matcher.name, Role.MATCHER));
       matchers.put(matcher.name, matcher);
@@ -89,6 +87,10 @@ final class PlannedPlacement implements Placement {
     }
     planner = new Planner(new ClusterSpec(nodes, Settings.DEFAULTS), PLANNER, rules);
     round();
+  }
+
+  static List<NodeSpec> routers(int count) {
+    return IntStream.range(0, count).mapToObj(i -> node("router-" + i, Role.ROUTER)).toList();
   }
 
   private static NodeSpec node(String name, Role role) {

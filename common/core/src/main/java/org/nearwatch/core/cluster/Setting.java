@@ -57,13 +57,8 @@ public enum Setting {
    */
   ROUTER_RING_BYTES(1L << 30, 0, 1L << 34),
 
-  /**
-   * Into how many sets the routers are divided; 0 goes by the numbers of routers and matchers. Five
-   * sets leave a router a third of the table, and make room for three times the narrowings. It is
-   * off since that gain has not been shown on hundreds of matchers. Turn it on if a dozen routers
-   * or more fall behind after a load; see journal/routing-sets.md.
-   */
-  ROUTER_SETS(1, 0, 64),
+  /** Into how many sets the routers are divided; 0 goes by the numbers of routers and matchers. */
+  ROUTER_SETS(0, 0, 64),
 
   /** Matchers whose mean load is less than this, in thousandths of a core, are balanced loosely. */
   BALANCE_FLOOR_MILLICORES(50, 0, 1000),
