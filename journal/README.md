@@ -742,6 +742,7 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [warm-starts](warm-starts.md): The AOT cache and compiler options against a cold machine, a gateway that need not warm up, and rebuilding at once.
 - [explain-and-shared-tokens](explain-and-shared-tokens.md): Why a token holds its ids, and how explain finds one position.
 - [routing-sets](routing-sets.md): Boxes go out by a measured lead; fewer wake-ups gained little; sets of routers, and what the simulator says of them.
+- [routing-newcomers](routing-newcomers.md): Routers follow newcomers on the ticks that they see, and wide circles go as discs. A nursery was not built.
 - [market-with-sleep](market-with-sleep.md): The whole market with sleeping and the new postings: the door's wait halved, and the CPU hardly moved.
 - [bug-alert-reader-chases-trimming](bug-alert-reader-chases-trimming.md): The `oldest` of a 410 was trimmed before it was told.
 - [where-the-time-goes](where-the-time-goes.md): `market` at full size, phase by phase, beside what the hardware could do.

@@ -42,7 +42,16 @@ final class Balls {
 
   /** The code for the circle of all points whose rank is at most {@code bound}. */
   static int codeOfBound(double bound) {
-    return codeOfRadius((float) (Math.sqrt(bound) * SCALE));
+    return codeOfRadius((float) radiusOfBound(bound));
+  }
+
+  static double radiusOfBound(double bound) {
+    return Math.sqrt(bound) * SCALE;
+  }
+
+  /** A rank that no point exceeds which is within this radius of a rounded centre. */
+  static double bound(double radius) {
+    return (radius + SLACK) / SCALE * ((radius + SLACK) / SCALE);
   }
 
   /** The least code whose radius safely exceeds the given one, which may be infinite. */

@@ -1,7 +1,10 @@
 package org.nearwatch.engine;
 
 import it.unimi.dsi.fastutil.ints.IntIterator;
+import java.util.Arrays;
 import org.nearwatch.core.geo.Box;
+import org.nearwatch.core.geo.Disc;
+import org.nearwatch.core.geo.Sphere;
 
 /**
  * Finds the box of one list after another, and tightens the balls whose records it reads.
@@ -9,6 +12,8 @@ import org.nearwatch.core.geo.Box;
  * <p>It starts from the widest circle, and passes over each leaf or entry whose ball lies inside
  * the box so far. In space that needs no trigonometry: a box is the part of the sphere between two
  * heights and between two planes through the axis.
+ *
+ * <p>If the widest circle holds about all the others, a {@link Disc} round it takes the box's place.
  */
 final class Cover {
   /** Leaves are taken this prime far apart, so that the box reaches its size after a few. */
@@ -17,12 +22,17 @@ final class Cover {
   /** A shorter run is not worth the sines. */
   private static final int FEW = 3;
 
+  /** A disc that is so much wider than the widest circle is larger than the box. */
+  private static final double MOST_GROWTH = 1.3;
+
   private final TermIndex index;
   private final Arena arena;
   private final Leaves leaves;
   private final Directories directories;
   private final int[] indexes = new int[TermIndex.LEAF];
   private final int[] records = new int[TermIndex.LEAF];
+
+  private final double[] centre = new double[3];
 
   private long box;
   private int widest;
@@ -108,7 +118,46 @@ final class Cover {
       }
     }
     index.labels.setWidest(list, widest);
-    return box;
+    return Box.height(box) < Disc.LEAST_HEIGHT || Box.goesRound(box)
+        ? box
+        : discOrBox(list, leaf, first);
+  }
+
+  /** It reads no other record, so a stale ball only makes the disc lose. */
+  private long discOrBox(int list, int widestLeaf, int widestPlace) {
+    byte[] page = arena.page(leaves.record(widestLeaf, widestPlace));
+    int at = Arena.at(leaves.record(widestLeaf, widestPlace));
+    double own = Balls.radiusOfBound(Subscriptions.roughBound(page, at));
+    Arrays.setAll(centre, axis -> Subscriptions.coordinate(page, at, axis));
+    double radius = reachOver(widestLeaf, widestPlace, own);
+    int root = index.labels.root(list);
+    int count = index.labels.hasDirectory(list) ? directories.count(root) : 0;
+    for (int i = 0; i < count && radius < MOST_GROWTH * own; i++) {
+      if (directories.leaf(root, i) != widestLeaf && reachOver(directories.ball(root, i)) > radius) {
+        radius = reachOver(directories.leaf(root, i), -1, radius);
+      }
+    }
+    if (radius >= MOST_GROWTH * own) {
+      return box;
+    }
+    long disc =
+        Disc.ofCircle(
+            Subscriptions.latE7(page, at), Subscriptions.lonE7(page, at), Balls.bound(radius));
+    return Disc.cells(disc) < Disc.cells(box) ? disc : box;
+  }
+
+  private double reachOver(int leaf, int done, double least) {
+    double radius = least;
+    for (int i = leaves.count(leaf) - 1; i >= 0; i--) {
+      radius = i == done ? radius : Math.max(radius, reachOver(leaves.ball(leaf, i)));
+    }
+    return radius;
+  }
+
+  /** The radius round the centre that holds a ball. */
+  private double reachOver(Ball ball) {
+    return Math.sqrt(Sphere.rank(ball.x() - centre[0], ball.y() - centre[1], ball.z() - centre[2]))
+        + ball.radius();
   }
 
   private void addOutliers(int leaf, int done) {

@@ -16,7 +16,8 @@ import org.nearwatch.core.geo.Box;
  * <p>A box is a term's places widened by its circles, so it shrinks much only when the widest
  * circles do. Each list remembers its widest ball, and is <em>stale</em> once a ball falls from
  * above half that area to below it. A short list's box is cheap to work out, and such boxes let
- * most posts through, so it is stale as soon as its widest ball shrinks.
+ * most posts through, so it is stale as soon as its widest ball shrinks. So is any, while boxes
+ * have the lowest price.
  *
  * <p>Every router applies every box, so a stale one is replaced only when it has let through the
  * sink's {@link SummarySink#price} in probes. A box that is too wide for a word that nobody posts
@@ -89,8 +90,10 @@ final class Summaries {
   /** Notes that a ball in a term's list has gone from one code to another. */
   void noteShrunk(TermIndex index, int term, int list, int old, int code) {
     if (published) {
-      int mark = index.labels.widest(list) - (index.labels.hasDirectory(list) ? HALF_AREA : 1);
-      if (code <= mark && old > mark) {
+      int widest = index.labels.widest(list);
+      boolean isLong = index.labels.hasDirectory(list);
+      if ((isLong && passes(old, code, widest - HALF_AREA))
+          || ((!isLong || price == 1) && passes(old, code, widest - 1))) {
         if (index.labels.probes(list) >= price) {
           due.add(term);
         } else {
@@ -98,6 +101,10 @@ final class Summaries {
         }
       }
     }
+  }
+
+  private static boolean passes(int old, int code, int mark) {
+    return code <= mark && old > mark;
   }
 
   /** Notes every term of a store that has just been rebuilt, and so forgot its widest balls. */

@@ -19,6 +19,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.nearwatch.core.geo.Box;
+import org.nearwatch.core.geo.Disc;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.Fill;
 import org.nearwatch.core.record.PostFacts;
@@ -233,7 +234,7 @@ final class DrawnFeed {
       }
       for (int term = batch.firstTerm(i); term < batch.firstTerm(i + 1); term++) {
         long box = boxes.getOrDefault(batch.term(term), Box.EMPTY);
-        if (Box.contains(box, batch.latE7(i), batch.lonE7(i))
+        if (Disc.contains(box, batch.latE7(i), batch.lonE7(i))
             || StandIn.isBlindRemove(batch.array(i), batch.offset(i))) {
           picks.addTerm(i, term);
         }

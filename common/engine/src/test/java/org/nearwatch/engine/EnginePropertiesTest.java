@@ -16,6 +16,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.statistics.Statistics;
 import org.nearwatch.core.geo.Box;
+import org.nearwatch.core.geo.Disc;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Terms;
@@ -206,7 +207,7 @@ class EnginePropertiesTest {
             assertThat(
                     Arrays.stream(engine.referencedPositions())
                         .mapToObj(places::get)
-                        .filter(place -> !Box.contains(box, place.latE7(), place.lonE7()))
+                        .filter(place -> !Disc.contains(box, place.latE7(), place.lonE7()))
                         .findAny())
                 .isEmpty();
           });
@@ -218,7 +219,7 @@ class EnginePropertiesTest {
     RecordBatch batch = decoder.batch(List.of(post));
     return IntStream.range(0, batch.firstTerm(1))
         .mapToObj(term -> boxes.getOrDefault(batch.term(term), Box.EMPTY))
-        .anyMatch(box -> Box.contains(box, post.place().latE7(), post.place().lonE7()));
+        .anyMatch(box -> Disc.contains(box, post.place().latE7(), post.place().lonE7()));
   }
 
   @Property(tries = 60)

@@ -2,6 +2,7 @@ package org.nearwatch.routing;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.nearwatch.core.geo.Disc;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.engine.SummarySink;
@@ -42,11 +43,13 @@ public final class Boxes implements SummarySink {
     }
   }
 
-  /** Takes what one {@link #write} wrote, in place of what it had. */
-  public Boxes read(WireReader in) {
+  /** Takes what one {@link #write} wrote, in place of what it had, from a link of this version. */
+  public Boxes read(WireReader in, int version) {
     clear();
     for (int left = in.count(PAIR_BYTES); left > 0; left--) {
-      accept(in.i32(), in.i64());
+      int term = in.i32();
+      long box = in.i64();
+      accept(term, version >= RouteProtocol.DISCS ? box : Disc.plain(box));
     }
     return this;
   }

@@ -12,6 +12,9 @@ public final class RouteProtocol {
   /** The version from which a router knows SOUND. */
   static final int SOUNDS = 9;
 
+  /** The version from which a box that looks like a disc is one. An older router sees a box. */
+  static final int DISCS = 9;
+
   /** The most ticks that a matcher asks for ahead of a copy. It covers a router's worst turn. */
   public static final int WINDOW_TICKS = 64;
 

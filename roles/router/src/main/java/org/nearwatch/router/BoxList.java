@@ -7,6 +7,7 @@ import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorSpecies;
 import org.nearwatch.core.geo.Box;
+import org.nearwatch.core.geo.Disc;
 import org.nearwatch.engine.VectorUnit;
 
 /**
@@ -98,10 +99,13 @@ final class BoxList {
         }
       }
     }
+    int end = at;
     for (int i = at; i < found; i++) {
-      hits[i] = list[1 + 4 * capacity + hits[i]] & 0xffff;
+      int place = hits[i];
+      hits[end] = list[1 + 4 * capacity + place] & 0xffff;
+      end += Disc.cutsOff(box(list, place), row, column) ? 0 : 1;
     }
-    return found - at;
+    return end - at;
   }
 
   private static int compare(short[] list, int row, int column, int[] masks) {

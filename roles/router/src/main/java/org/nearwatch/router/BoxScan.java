@@ -3,6 +3,7 @@ package org.nearwatch.router;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
+import org.nearwatch.core.geo.Disc;
 import org.nearwatch.core.wire.Bytes;
 
 /**
@@ -156,7 +157,7 @@ final class BoxScan {
     for (int probe = 0, from = 0, end = 0; probe < count; from = candidateEnds[probe++]) {
       if (entries[probe] instanceof byte[] roll) {
         long cell = rows[probe] | (long) columns[probe] << Integer.SIZE | GUARDS;
-        end = testCandidates(roll, cell, from, candidateEnds[probe], end);
+        end = testDiscs(roll, probe, end, testCandidates(roll, cell, from, candidateEnds[probe], end));
       } else {
         end = testList((short[]) entries[probe], probe, end);
       }
@@ -171,6 +172,17 @@ final class BoxScan {
       int slot = hits[i];
       hits[end] = slot;
       end += (int) (chosen[slot >>> 6] >>> slot) & 1;
+    }
+    return end;
+  }
+
+  private int testDiscs(byte[] roll, int probe, int from, int to) {
+    int end = from;
+    for (int i = from, boxes = BoxRoll.boxAt(roll, 0); i < to; i++) {
+      int slot = hits[i];
+      hits[end] = slot;
+      long box = Bytes.getLong(roll, boxes + Long.BYTES * slot);
+      end += Disc.cutsOff(box, rows[probe], columns[probe]) ? 0 : 1;
     }
     return end;
   }

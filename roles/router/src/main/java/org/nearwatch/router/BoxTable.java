@@ -145,6 +145,12 @@ final class BoxTable {
     return entries.containsKey(term);
   }
 
+  /** It makes the queued changes first, so it is for rare use. */
+  long box(int slot, int term) {
+    flush();
+    return boxOf(entries.get(term), slot);
+  }
+
   void put(int slot, int term, long box) {
     enqueue(slot, term, box, /* adds= */ false);
   }
@@ -172,6 +178,10 @@ final class BoxTable {
       flush();
       queue.trim();
     }
+  }
+
+  boolean isGathering() {
+    return queueLimit > QUEUED_CHANGES;
   }
 
   /** Makes the queued changes. */

@@ -153,7 +153,8 @@ public final class RouterNode implements Node {
         .figure("route_groups", parts.table.groupCount())
         .figure("route_terms", parts.table.terms())
         .figure("route_phrases", parts.table.phrases())
-        .figure("route_boxes", parts.table.boxes());
+        .figure("route_boxes", parts.table.boxes())
+        .figure("terms_screened_total", parts.table.screened());
     parts.coverage.sources.report(status);
     parts.dispatcher.report(status);
     sheet.report(status);

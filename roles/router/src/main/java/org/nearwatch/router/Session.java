@@ -68,7 +68,7 @@ final class Session implements LinkHandler {
         case CANCEL -> pass(asks.remove(in.varlong()));
         case SUMMARY_BOXES -> {
           SummaryTable.Draft draft = coverage.sources.draft(this, in.varlong());
-          boxes.read(in);
+          boxes.read(in, link.version());
           if (draft != null) {
             draft.add(boxes);
           }
@@ -85,7 +85,7 @@ final class Session implements LinkHandler {
         case SOUND -> send(reply(Reply.ECHO).varint(dispatcher.ticksPast(position(in))));
         case NARROW ->
             coverage.sources.narrow(
-                this, in.varlong(), position(in), position(in), in.varint(), boxes.read(in));
+                this, in.varlong(), position(in), position(in), in.varint(), boxes.read(in, link.version()));
       }
     }
     if (declined.size() > 1) {

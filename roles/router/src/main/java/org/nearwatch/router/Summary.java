@@ -53,6 +53,7 @@ final class Summary {
 
   private final BoxTable table;
   private final Phrases phrases;
+  private final Newcomers newcomers;
   private final PendingTerms arrivals = new PendingTerms();
   private final Widenings widenedAt = new Widenings();
 
@@ -68,7 +69,8 @@ final class Summary {
   /** It reads no more of the feed while more keywords than this wait. */
   private int mostArrivals = Integer.MAX_VALUE;
 
-  Summary(BoxTable table, Phrases phrases, int slot, long stamp) {
+  Summary(BoxTable table, Phrases phrases, Newcomers newcomers, int slot, long stamp) {
+    this.newcomers = newcomers;
     this.table = table;
     this.phrases = phrases;
     this.slot = slot;
@@ -86,6 +88,7 @@ final class Summary {
     if (narrowedAhead.isEmpty() || position > narrowedAhead.get(term)) {
       arrivals.add(position, term, box, phrase);
     } else {
+      newcomers.drop(slot, term);
       learnPhrase(term, phrase);
     }
   }
@@ -136,6 +139,7 @@ final class Summary {
       widenedThrough = arrivals.firstPosition();
       long box = arrivals.firstBox();
       boolean open = box == Box.EVERYWHERE;
+      newcomers.beforeWidening(slot, term, widenedThrough);
       if (widenedAt.put(term, open ? widenedThrough : -widenedThrough) <= 0) {
         table.widen(slot, term, box);
       } else if (!open) {
@@ -174,9 +178,14 @@ final class Summary {
     stamp = newStamp;
   }
 
+  void release() {
+    newcomers.dropSlot(slot);
+    table.release(slot);
+  }
+
   /** Changes to another slot, which holds a whole summary. */
   void replace(int newSlot, long newStamp) {
-    table.release(slot);
+    release();
     slot = newSlot;
     parents = List.of();
     sourceExactAt = 0;

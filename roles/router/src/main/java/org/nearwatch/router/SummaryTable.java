@@ -44,10 +44,16 @@ public final class SummaryTable {
   private final BoxTable table = new BoxTable(phrases::remove);
   private final Int2ObjectLinkedOpenHashMap<Summary> byGroup = new Int2ObjectLinkedOpenHashMap<>();
   private final Set<Losses.Gap> gaps = new LinkedHashSet<>();
+  private final Newcomers newcomers;
   private final TickRouter router;
 
   public SummaryTable() {
     this(RouterHeap.OWN.mostPicks());
+  }
+
+  /** For a simulator: one table that stands for so many routers, which take the ticks in turn. */
+  public static SummaryTable ofPool(int routers) {
+    return new SummaryTable(RouterHeap.OWN.mostPicks(), (_, _) -> {}, routers);
   }
 
   /** A tick goes whole if it has more than {@code mostPicks} pairs of an item and a group. */
@@ -56,7 +62,12 @@ public final class SummaryTable {
   }
 
   SummaryTable(int mostPicks, TickRouter.Laps laps) {
-    router = new TickRouter(table, phrases, byGroup, mostPicks, laps);
+    this(mostPicks, laps, 1);
+  }
+
+  private SummaryTable(int mostPicks, TickRouter.Laps laps, int turns) {
+    newcomers = new Newcomers(table, turns);
+    router = new TickRouter(table, phrases, newcomers, byGroup, mostPicks, laps);
   }
 
   /** A summary that is still arriving. It must be installed or discarded. */
@@ -103,7 +114,7 @@ public final class SummaryTable {
   public void install(int group, long stamp, Draft draft) {
     Summary summary = byGroup.get(group);
     if (summary == null) {
-      byGroup.put(group, new Summary(table, phrases, draft.slot, stamp));
+      byGroup.put(group, new Summary(table, phrases, newcomers, draft.slot, stamp));
     } else {
       requireRising(summary, stamp);
       summary.replace(draft.slot, stamp);
@@ -171,6 +182,7 @@ public final class SummaryTable {
     long start = tick.startPosition();
     if (previous < start) {
       gaps.add(new Losses.Gap(previous, start));
+      newcomers.clear();
       forget(group -> isLost(stamp(group)) || isLost(byGroup.get(group).exactAt()));
     }
     if (!tick.isPlan()) {
@@ -187,6 +199,7 @@ public final class SummaryTable {
             if (kind == Records.WIDEN) {
               readWiden(summary, position, Widen.read(data, at, length));
             } else {
+              newcomers.read(position, tick.number(), data, at);
               readKeywords(summary, position, data, Revision.searchAt(data, at));
             }
           });
@@ -298,7 +311,7 @@ public final class SummaryTable {
     }
     for (int heir : heirs) {
       if (!byGroup.containsKey(heir) && !table.isFull()) {
-        Summary summary = new Summary(table, phrases, table.takeSlot(), position);
+        Summary summary = new Summary(table, phrases, newcomers, table.takeSlot(), position);
         summary.parents = parents;
         byGroup.put(heir, summary);
         parents.forEach(parent -> parent.heirs.add(heir));
@@ -369,7 +382,7 @@ public final class SummaryTable {
     }
     for (int group : groups()) {
       if (gone.stream().anyMatch(byGroup.get(group)::restsOn)) {
-        table.release(byGroup.remove(group).slot);
+        byGroup.remove(group).release();
       }
     }
   }
@@ -386,6 +399,11 @@ public final class SummaryTable {
   /** Does a millisecond or so of freeing dropped boxes, and returns whether that sweep has more. */
   public boolean sweep() {
     return table.sweep();
+  }
+
+  /** How many pairs of a post's term and a group {@link Newcomers} has stopped. */
+  long screened() {
+    return newcomers.stopped();
   }
 
   public int terms() {

@@ -46,6 +46,7 @@ final class TickRouter {
   private final int mostPicks;
 
   private final BoxTable table;
+  private final Newcomers newcomers;
   private final Int2ObjectMap<Summary> summaries;
   private final RecordBatch batch;
   private final BoxScan scan;
@@ -64,6 +65,7 @@ final class TickRouter {
 
   private int posts;
   private boolean overflowed;
+  private boolean screening;
 
   /** As {@link RoutedTick} keeps them. */
   private final IntArrayList items = new IntArrayList();
@@ -78,11 +80,12 @@ final class TickRouter {
   private final IntArrayList hitEnds = new IntArrayList();
 
   TickRouter(
-      BoxTable table, Phrases phrases, Int2ObjectMap<Summary> summaries, int mostPicks, Laps laps) {
+      BoxTable table, Phrases phrases, Newcomers newcomers, Int2ObjectMap<Summary> summaries, int mostPicks, Laps laps) {
     this.laps = laps;
     this.phrases = phrases;
     this.mostPicks = mostPicks;
     this.table = table;
+    this.newcomers = newcomers;
     this.summaries = summaries;
     batch = new RecordBatch(phrases);
     scan = new BoxScan(table);
@@ -101,6 +104,7 @@ final class TickRouter {
     recordsBefore = 0;
     posts = 0;
     overflowed = false;
+    screening = newcomers.begin(tick);
     IntArrayList records = new IntArrayList(2 * tick.count());
     if (!tick.isPlan()) {
       tick.forEach(
@@ -113,6 +117,7 @@ final class TickRouter {
     }
     emptyBatch();
     if (!overflowed) {
+      newcomers.end(hits);
       int[] picks = new int[hitCount];
       int[] slotEnds = sortBySlot(picks);
       if (hitCount + inheritedPicks(groups, slotEnds) <= mostPicks) {
@@ -199,6 +204,9 @@ final class TickRouter {
       } else if (found > 0) {
         makeRoom(found);
         System.arraycopy(scan.hits(), from, hits, hitCount, found);
+        if (screening) {
+          newcomers.screen(batch, probedRecords[probe], t, hits, hitCount, hitCount + found);
+        }
         addTerm(probedRecords[probe], t, found);
       }
     }
@@ -243,7 +251,9 @@ final class TickRouter {
   private int[] sortBySlot(int[] picks) {
     int[] next = new int[table.slotLimit()];
     for (int i = 0; i < hitCount; i++) {
-      next[hits[i]]++;
+      if (hits[i] != Newcomers.STOPPED) {
+        next[hits[i]]++;
+      }
     }
     for (int slot = 0, start = 0; slot < next.length; slot++) {
       int count = next[slot];
@@ -253,7 +263,9 @@ final class TickRouter {
     int[] ends = hitEnds.elements();
     for (int item = 0, i = 0; item < hitEnds.size(); item++) {
       for (; i < ends[item]; i++) {
-        picks[next[hits[i]]++] = item;
+        if (hits[i] != Newcomers.STOPPED) {
+          picks[next[hits[i]]++] = item;
+        }
       }
     }
     return next;

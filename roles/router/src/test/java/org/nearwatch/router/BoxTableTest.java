@@ -19,6 +19,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.nearwatch.core.geo.Box;
+import org.nearwatch.core.geo.Disc;
 
 class BoxTableTest {
   private static final int TERMS = 4;
@@ -77,6 +78,7 @@ class BoxTableTest {
             .isEqualTo(
                 plain.get(probe[0]).entrySet().stream()
                     .filter(each -> Box.containsCell(each.getValue(), probe[1], probe[2]))
+                    .filter(each -> !Disc.cutsOff(each.getValue(), probe[1], probe[2]))
                     .mapToInt(Map.Entry::getKey)
                     .filter(wanted)
                     .toArray());

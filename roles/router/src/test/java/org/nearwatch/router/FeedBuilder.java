@@ -9,6 +9,7 @@ import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.wire.WireWriter;
@@ -30,7 +31,17 @@ final class FeedBuilder {
   }
 
   long subscribe(int group, int latE7, int lonE7, int k, String keywords) {
-    byte[] record = Records.subscribe(latE7, lonE7, k, keywords.getBytes(UTF_8), new byte[0]);
+    return subscribe(group, Records.subscribe(latE7, lonE7, k, keywords.getBytes(UTF_8), new byte[0]));
+  }
+
+  /** With a {@code none} that no post has, so that routers leave its narrowing to the matcher. */
+  long subscribeUnfollowed(int group, int latE7, int lonE7, int k, String keyword) {
+    byte[] words = (keyword + "\nunposted").getBytes(UTF_8);
+    SubscribeFacts facts = SubscribeFacts.plain(0, false, 1);
+    return subscribe(group, Records.subscribe(latE7, lonE7, k, words, facts, new byte[0]));
+  }
+
+  private long subscribe(int group, byte[] record) {
     Records.stamp(record, 0, 0, 0, group);
     keys.put(position + 1, Records.key(record, 0, position + 1));
     return add(record);

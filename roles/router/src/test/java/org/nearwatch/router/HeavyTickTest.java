@@ -29,6 +29,14 @@ class HeavyTickTest {
     var _ = cluster.feed.truth.subscribe(position, group, lat, lon, 3, joined);
   }
 
+  /** Until its matcher sends a box, it draws them all. */
+  private void subscribeToEverySofa() {
+    int lat = coordinate();
+    int lon = coordinate();
+    long position = feed.subscribeUnfollowed(1, lat, lon, 3, "sofa");
+    var _ = cluster.feed.truth.subscribe(position, 1, lat, lon, 3, "sofa");
+  }
+
   /** Copies that are opened together are asked for together. */
   private Matcher settled(int groups) {
     cluster.publish(feed.tick());
@@ -169,7 +177,7 @@ class HeavyTickTest {
 
   @Test
   void aStepOfLongPostsTakesOnlySomeMegabytes() {
-    subscribe(1, List.of("sofa"));
+    subscribeToEverySofa();
     Matcher matcher = settled(1);
     matcher.held = true;
     for (int tick = 0; tick < 31; tick++) {
@@ -185,7 +193,7 @@ class HeavyTickTest {
 
   @Test
   void aHeldMatcherKeepsOnlySomeOfAWindowOfLargeTicks() {
-    subscribe(1, List.of("sofa"));
+    subscribeToEverySofa();
     Matcher matcher = settled(1);
     matcher.held = true;
     for (int tick = 0; tick < 50; tick++) {

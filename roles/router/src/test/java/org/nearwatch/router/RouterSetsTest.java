@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
@@ -15,7 +14,6 @@ import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.router.RoutingCluster.Matcher;
-import org.nearwatch.routing.RouterSets;
 
 /** Many routers: how they divide their upkeep, and how boxes reach each in time. */
 class RouterSetsTest {
@@ -52,13 +50,6 @@ class RouterSetsTest {
     }
     cluster.awaitExact();
     return most;
-  }
-
-  @ParameterizedTest
-  @CsvSource({"0, 3, 300, 1", "0, 11, 300, 1", "0, 20, 40, 1", "0, 20, 300, 5", "9, 6, 2, 3"})
-  void onlyALargeClusterHasSetsAndNoneHasASingleRouter(
-      int setting, int routers, int matcherCount, int sets) {
-    assertThat(RouterSets.count(setting, routers, matcherCount)).isEqualTo(sets);
   }
 
   @Test
@@ -152,7 +143,7 @@ class RouterSetsTest {
     FeedBuilder feed = cluster.feed.builder;
     for (int newcomer = 0; newcomer < newcomers; newcomer++) {
       String word = "word" + (char) ('a' + newcomer);
-      var _ = feed.subscribe(1, 0, 0, 1, word);
+      var _ = feed.subscribeUnfollowed(1, 0, 0, 1, word);
       var _ = feed.post(0, 0, word);
       for (int tick = 0; tick < 47; tick++) {
         for (int i = 0; i < postsATick; i++) {

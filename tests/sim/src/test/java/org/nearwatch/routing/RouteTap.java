@@ -66,7 +66,7 @@ public abstract class RouteTap implements SimNetwork.Tap {
         case SUMMARY_END -> out.varint(in.varlong()).varint(in.varlong()).varint(in.varlong());
         case SUMMARY_BOXES -> {
           copyNumber(in, out);
-          Boxes boxes = new Boxes().read(in);
+          Boxes boxes = new Boxes().read(in, RouteProtocol.DISCS);
           boxes.write(out, 0, boxes.size());
         }
         case NARROW -> {

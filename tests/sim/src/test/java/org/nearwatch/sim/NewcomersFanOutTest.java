@@ -13,6 +13,7 @@ import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.feed.Write;
 import org.nearwatch.testkit.KnownBug;
 
@@ -20,25 +21,37 @@ import org.nearwatch.testkit.KnownBug;
 class NewcomersFanOutTest extends FourMatchers {
   private static final int FAR_POSTS = 100;
 
+  private static final byte[] PLAIN = Records.subscribe(0, 0, 1, "lamp".getBytes(UTF_8), new byte[8]);
+
+  /** Its second word is of {@code none}. */
+  private static final byte[] FILTERED =
+      Records.subscribe(
+          0, 0, 1, "lamp\nbroken".getBytes(UTF_8), SubscribeFacts.plain(0, false, 1), new byte[8]);
+
   private Node router;
 
   @Test
   void aNewcomerWithAFullResultSoonDrawsNoFarPosts() {
-    assertThat(deliveriesOfFarPosts(0)).isZero();
+    assertThat(deliveriesOfFarPosts(0, PLAIN)).isZero();
+  }
+
+  @Test
+  void norDoesItWhileTheRouterIsLate() {
+    assertThat(deliveriesOfFarPosts(3000, PLAIN)).isZero();
   }
 
   @Test
   @KnownBug(
-      value = "a newcomer is open to all posts until its matcher has come to it and sent a box",
+      value = "a router cannot follow a newcomer that has a filter or a store",
       failsWith = "[deliveries of far posts]")
-  void norDoesItWhileTheRouterIsLate() {
-    double deliveries = deliveriesOfFarPosts(3000);
+  void norDoesOneWithAFilter() {
+    double deliveries = deliveriesOfFarPosts(3000, FILTERED);
 
     assertThat(deliveries).as("deliveries of far posts").isLessThan(FAR_POSTS);
   }
 
   /** The delay grows slowly, so no link falls silent. */
-  private double deliveriesOfFarPosts(long lateMillis) {
+  private double deliveriesOfFarPosts(long lateMillis, byte[] subscribe) {
     begin(Settings.DEFAULTS);
     for (long delay = 0; delay <= lateMillis; delay += 25) {
       for (String matcher : MATCHERS) {
@@ -46,7 +59,7 @@ class NewcomersFanOutTest extends FourMatchers {
       }
       world.runFor(100);
     }
-    subscribe("lamp");
+    log.append(List.of(new Write(subscribe.clone(), null)));
     post("lamp", 0);
     world.runFor(2000);
     double routed = figure("posts_routed_total");

@@ -46,7 +46,7 @@ final class SimCluster {
       matchers.add(new SimMatcher("matcher-%04d".formatted(i), now));
     }
     for (int i = 0; i < Math.ceilDiv(routersFor(matcherCount), COPIES); i++) {
-      routers.add(new SimRouter());
+      routers.add(new SimRouter(routerLoad.routers / routerLoad.sets));
     }
   }
 

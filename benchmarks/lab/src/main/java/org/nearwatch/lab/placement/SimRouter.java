@@ -10,9 +10,13 @@ import org.nearwatch.router.SummaryTable;
 
 /** A part of the routers' table. There are several only so that threads can share the work. */
 final class SimRouter {
-  private final SummaryTable table = new SummaryTable();
+  private final SummaryTable table;
   private final List<SimGroup> groups = new ArrayList<>();
   private long previous;
+
+  SimRouter(int routersInASet) {
+    table = SummaryTable.ofPool(routersInASet);
+  }
 
   void add(SimGroup group) {
     groups.add(group);

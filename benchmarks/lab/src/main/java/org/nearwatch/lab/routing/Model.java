@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.nearwatch.core.geo.Box;
+import org.nearwatch.core.geo.Disc;
 import org.nearwatch.core.record.Phrases;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
@@ -167,7 +168,7 @@ final class Model {
     int south = Math.max(0, Box.row(subscription.latE7()) - rows);
     int west = (Box.column(subscription.lonE7()) - columns) & 0xffff;
     int height = Math.min(2 * rows, Box.height(Box.EVERYWHERE) - south);
-    return Box.of(south, height, west, Math.min(2 * columns, 0xffff));
+    return Disc.plain(Box.of(south, height, west, Math.min(2 * columns, 0xffff)));
   }
 
   /** A group's box for each term; {@link Box#EMPTY} for any other. */

@@ -11,6 +11,8 @@ package org.nearwatch.core.geo;
  * wrap at the date line. A cell is inside when {@code (row - south) <= height} and {@code (column -
  * west) <= width} in unsigned 16-bit arithmetic, which suits vector code. No location lies in the
  * row 65,535, so {@link #EMPTY} needs no special case there.
+ *
+ * <p>No box that is worked out here is a {@link Disc}.
  */
 public final class Box {
   private static final int MASK = 0xffff;
@@ -88,10 +90,10 @@ public final class Box {
     int south = row(southE7);
     long west = unwrappedColumn(westE7);
     int width = (int) Math.min(MASK, unwrappedColumn(eastE7) - west);
-    return of(south, row(northE7) - south, (int) west & MASK, width);
+    return Disc.plain(of(south, row(northE7) - south, (int) west & MASK, width));
   }
 
-  /** The smallest box round both. */
+  /** The smallest box round both. Only with an empty one does a {@link Disc} stay one. */
   public static long union(long a, long b) {
     if (a == EMPTY || b == EMPTY) {
       return a == EMPTY ? b : a;
@@ -103,7 +105,8 @@ public final class Box {
     if (Math.min(fromA, fromB) >= MASK) {
       return of(south, height, 0, MASK);
     }
-    return fromA <= fromB ? of(south, height, west(a), fromA) : of(south, height, west(b), fromB);
+    return Disc.plain(
+        fromA <= fromB ? of(south, height, west(a), fromA) : of(south, height, west(b), fromB));
   }
 
   /** Whether it spans all longitudes. */
