@@ -13,7 +13,8 @@ import org.nearwatch.core.geo.Sphere;
  * the box so far. In space that needs no trigonometry: a box is the part of the sphere between two
  * heights and between two planes through the axis.
  *
- * <p>If the widest circle holds about all the others, a {@link Disc} round it takes the box's place.
+ * <p>If the widest circle holds about all the others, a {@link Disc} round it takes the box's
+ * place.
  */
 final class Cover {
   /** Leaves are taken this prime far apart, so that the box reaches its size after a few. */
@@ -133,7 +134,8 @@ final class Cover {
     int root = index.labels.root(list);
     int count = index.labels.hasDirectory(list) ? directories.count(root) : 0;
     for (int i = 0; i < count && radius < MOST_GROWTH * own; i++) {
-      if (directories.leaf(root, i) != widestLeaf && reachOver(directories.ball(root, i)) > radius) {
+      if (directories.leaf(root, i) != widestLeaf
+          && reachOver(directories.ball(root, i)) > radius) {
         radius = reachOver(directories.leaf(root, i), -1, radius);
       }
     }

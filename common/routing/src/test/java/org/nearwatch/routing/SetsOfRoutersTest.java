@@ -32,7 +32,8 @@ class SetsOfRoutersTest {
 
     assertThat(sets.count()).isEqualTo(4);
     for (int set = 0; set < sets.count(); set++) {
-      assertThat(sets.routers(set).stream().collect(groupingBy(NodeSpec::zone, counting())).values())
+      assertThat(
+              sets.routers(set).stream().collect(groupingBy(NodeSpec::zone, counting())).values())
           .containsExactly(2L, 2L, 2L);
     }
   }

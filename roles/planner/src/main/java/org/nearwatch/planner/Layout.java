@@ -302,8 +302,7 @@ final class Layout {
   }
 
   private double receiptLoad(PlannedGroup group) {
-    return group.estimate.forecast().get(CostCause.RECEIPT)
-        * model.seconds(CostCause.RECEIPT);
+    return group.estimate.forecast().get(CostCause.RECEIPT) * model.seconds(CostCause.RECEIPT);
   }
 
   /**

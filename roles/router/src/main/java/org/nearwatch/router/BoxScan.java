@@ -157,7 +157,9 @@ final class BoxScan {
     for (int probe = 0, from = 0, end = 0; probe < count; from = candidateEnds[probe++]) {
       if (entries[probe] instanceof byte[] roll) {
         long cell = rows[probe] | (long) columns[probe] << Integer.SIZE | GUARDS;
-        end = testDiscs(roll, probe, end, testCandidates(roll, cell, from, candidateEnds[probe], end));
+        end =
+            testDiscs(
+                roll, probe, end, testCandidates(roll, cell, from, candidateEnds[probe], end));
       } else {
         end = testList((short[]) entries[probe], probe, end);
       }

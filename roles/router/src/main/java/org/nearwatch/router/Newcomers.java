@@ -8,13 +8,13 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.geo.Box;
 import org.nearwatch.core.geo.Disc;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
+import org.nearwatch.core.record.Tick;
 
 /**
  * Withholds the posts that a young subscription cannot need, before its matcher has had time to say

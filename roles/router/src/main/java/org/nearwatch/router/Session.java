@@ -85,7 +85,12 @@ final class Session implements LinkHandler {
         case SOUND -> send(reply(Reply.ECHO).varint(dispatcher.ticksPast(position(in))));
         case NARROW ->
             coverage.sources.narrow(
-                this, in.varlong(), position(in), position(in), in.varint(), boxes.read(in, link.version()));
+                this,
+                in.varlong(),
+                position(in),
+                position(in),
+                in.varint(),
+                boxes.read(in, link.version()));
       }
     }
     if (declined.size() > 1) {

@@ -80,7 +80,12 @@ final class TickRouter {
   private final IntArrayList hitEnds = new IntArrayList();
 
   TickRouter(
-      BoxTable table, Phrases phrases, Newcomers newcomers, Int2ObjectMap<Summary> summaries, int mostPicks, Laps laps) {
+      BoxTable table,
+      Phrases phrases,
+      Newcomers newcomers,
+      Int2ObjectMap<Summary> summaries,
+      int mostPicks,
+      Laps laps) {
     this.laps = laps;
     this.phrases = phrases;
     this.mostPicks = mostPicks;

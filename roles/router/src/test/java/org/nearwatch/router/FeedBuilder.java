@@ -31,7 +31,8 @@ final class FeedBuilder {
   }
 
   long subscribe(int group, int latE7, int lonE7, int k, String keywords) {
-    return subscribe(group, Records.subscribe(latE7, lonE7, k, keywords.getBytes(UTF_8), new byte[0]));
+    return subscribe(
+        group, Records.subscribe(latE7, lonE7, k, keywords.getBytes(UTF_8), new byte[0]));
   }
 
   /** With a {@code none} that no post has, so that routers leave its narrowing to the matcher. */

@@ -99,7 +99,9 @@ class NewcomersTest {
     feed.subscribe(GROUP, 0, 0, 1, "sofa");
     feed.post(0, 10 * DEGREE, "sofa");
     Tick first = read(feed.tick());
-    var _ = PoolModel.deliver(new TickMessageWriter(), table.route(first, IntList.of(GROUP)), GROUP, engine);
+    var _ =
+        PoolModel.deliver(
+            new TickMessageWriter(), table.route(first, IntList.of(GROUP)), GROUP, engine);
     Boxes boxes = new Boxes();
     engine.drainNarrowings(boxes);
     WireWriter sent = new WireWriter();

@@ -21,7 +21,8 @@ import org.nearwatch.testkit.KnownBug;
 class NewcomersFanOutTest extends FourMatchers {
   private static final int FAR_POSTS = 100;
 
-  private static final byte[] PLAIN = Records.subscribe(0, 0, 1, "lamp".getBytes(UTF_8), new byte[8]);
+  private static final byte[] PLAIN =
+      Records.subscribe(0, 0, 1, "lamp".getBytes(UTF_8), new byte[8]);
 
   /** Its second word is of {@code none}. */
   private static final byte[] FILTERED =

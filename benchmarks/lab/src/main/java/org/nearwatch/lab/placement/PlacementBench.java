@@ -213,7 +213,9 @@ public final class PlacementBench implements Callable<Integer> {
             StaticPlacement.matchersRun(strategy, matchers),
             strategy == Strategy.HASH_BROADCAST,
             new RouterLoad(
-                routerCount, RouterSets.count(routerSets, PlannedPlacement.routers(routerCount), matchers), boxMillis),
+                routerCount,
+                RouterSets.count(routerSets, PlannedPlacement.routers(routerCount), matchers),
+                boxMillis),
             pool,
             -1000L * traffic.loadSeconds());
     Placement placement =

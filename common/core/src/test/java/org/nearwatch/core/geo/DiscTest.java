@@ -59,6 +59,7 @@ class DiscTest {
   }
 
   private static int wrapped(long lonE7) {
-    return (int) (Math.floorMod(lonE7 + Sphere.MAX_LON_E7, 2L * Sphere.MAX_LON_E7) - 1_800_000_000L);
+    return (int)
+        (Math.floorMod(lonE7 + Sphere.MAX_LON_E7, 2L * Sphere.MAX_LON_E7) - 1_800_000_000L);
   }
 }
