@@ -20,7 +20,7 @@ final class Newcomer {
   private final double[] pin = new double[3];
   private final int k;
 
-  /** For each of {@link Newcomers#turns}: k ranks, of which the least is first. */
+  /** For each of {@link Screens#turns}: k ranks, of which the least is first. */
   private final double[] nearest;
 
   private long countedThrough;

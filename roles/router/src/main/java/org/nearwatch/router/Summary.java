@@ -53,7 +53,7 @@ final class Summary {
 
   private final BoxTable table;
   private final Phrases phrases;
-  private final Newcomers newcomers;
+  private final Screens screens;
   private final PendingTerms arrivals = new PendingTerms();
   private final Widenings widenedAt = new Widenings();
 
@@ -69,8 +69,8 @@ final class Summary {
   /** It reads no more of the feed while more keywords than this wait. */
   private int mostArrivals = Integer.MAX_VALUE;
 
-  Summary(BoxTable table, Phrases phrases, Newcomers newcomers, int slot, long stamp) {
-    this.newcomers = newcomers;
+  Summary(BoxTable table, Phrases phrases, Screens screens, int slot, long stamp) {
+    this.screens = screens;
     this.table = table;
     this.phrases = phrases;
     this.slot = slot;
@@ -88,7 +88,7 @@ final class Summary {
     if (narrowedAhead.isEmpty() || position > narrowedAhead.get(term)) {
       arrivals.add(position, term, box, phrase);
     } else {
-      newcomers.drop(slot, term);
+      screens.drop(slot, term);
       learnPhrase(term, phrase);
     }
   }
@@ -139,7 +139,7 @@ final class Summary {
       widenedThrough = arrivals.firstPosition();
       long box = arrivals.firstBox();
       boolean open = box == Box.EVERYWHERE;
-      newcomers.beforeWidening(slot, term, widenedThrough);
+      screens.beforeWidening(slot, term, widenedThrough);
       if (widenedAt.put(term, open ? widenedThrough : -widenedThrough) <= 0) {
         table.widen(slot, term, box);
       } else if (!open) {
@@ -179,7 +179,7 @@ final class Summary {
   }
 
   void release() {
-    newcomers.dropSlot(slot);
+    screens.dropSlot(slot);
     table.release(slot);
   }
 

@@ -44,7 +44,7 @@ public final class SummaryTable {
   private final BoxTable table = new BoxTable(phrases::remove);
   private final Int2ObjectLinkedOpenHashMap<Summary> byGroup = new Int2ObjectLinkedOpenHashMap<>();
   private final Set<Losses.Gap> gaps = new LinkedHashSet<>();
-  private final Newcomers newcomers;
+  private final Screens screens;
   private final TickRouter router;
 
   public SummaryTable() {
@@ -66,8 +66,8 @@ public final class SummaryTable {
   }
 
   private SummaryTable(int mostPicks, TickRouter.Laps laps, int turns) {
-    newcomers = new Newcomers(table, turns);
-    router = new TickRouter(table, phrases, newcomers, byGroup, mostPicks, laps);
+    screens = new Screens(table, turns);
+    router = new TickRouter(table, phrases, screens, byGroup, mostPicks, laps);
   }
 
   /** A summary that is still arriving. It must be installed or discarded. */
@@ -114,7 +114,7 @@ public final class SummaryTable {
   public void install(int group, long stamp, Draft draft) {
     Summary summary = byGroup.get(group);
     if (summary == null) {
-      byGroup.put(group, new Summary(table, phrases, newcomers, draft.slot, stamp));
+      byGroup.put(group, new Summary(table, phrases, screens, draft.slot, stamp));
     } else {
       requireRising(summary, stamp);
       summary.replace(draft.slot, stamp);
@@ -182,7 +182,7 @@ public final class SummaryTable {
     long start = tick.startPosition();
     if (previous < start) {
       gaps.add(new Losses.Gap(previous, start));
-      newcomers.clear();
+      screens.clear();
       forget(group -> isLost(stamp(group)) || isLost(byGroup.get(group).exactAt()));
     }
     if (!tick.isPlan()) {
@@ -199,7 +199,7 @@ public final class SummaryTable {
             if (kind == Records.WIDEN) {
               readWiden(summary, position, Widen.read(data, at, length));
             } else {
-              newcomers.read(position, tick.number(), data, at);
+              screens.read(position, tick.number(), data, at);
               readKeywords(summary, position, data, Revision.searchAt(data, at));
             }
           });
@@ -311,7 +311,7 @@ public final class SummaryTable {
     }
     for (int heir : heirs) {
       if (!byGroup.containsKey(heir) && !table.isFull()) {
-        Summary summary = new Summary(table, phrases, newcomers, table.takeSlot(), position);
+        Summary summary = new Summary(table, phrases, screens, table.takeSlot(), position);
         summary.parents = parents;
         byGroup.put(heir, summary);
         parents.forEach(parent -> parent.heirs.add(heir));
@@ -323,7 +323,7 @@ public final class SummaryTable {
    * Routes a whole tick.
    *
    * @param wanted the groups that it is routed for, with their heirs. Any other is served only if
-   *     that widens nothing: a group that is far behind must not open up to its future's newcomers
+   *     that widens nothing: a group that is far behind must not open up to its future's screens
    */
   public RoutedTick route(Tick tick, IntCollection wanted) {
     wanted.forEach((int group) -> widen(group, tick.endPosition()));
@@ -401,9 +401,9 @@ public final class SummaryTable {
     return table.sweep();
   }
 
-  /** How many pairs of a post's term and a group {@link Newcomers} has stopped. */
+  /** How many pairs of a post's term and a group {@link Screens} has stopped. */
   long screened() {
-    return newcomers.stopped();
+    return screens.stopped();
   }
 
   public int terms() {

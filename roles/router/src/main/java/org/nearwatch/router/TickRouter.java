@@ -46,7 +46,7 @@ final class TickRouter {
   private final int mostPicks;
 
   private final BoxTable table;
-  private final Newcomers newcomers;
+  private final Screens screens;
   private final Int2ObjectMap<Summary> summaries;
   private final RecordBatch batch;
   private final BoxScan scan;
@@ -82,7 +82,7 @@ final class TickRouter {
   TickRouter(
       BoxTable table,
       Phrases phrases,
-      Newcomers newcomers,
+      Screens screens,
       Int2ObjectMap<Summary> summaries,
       int mostPicks,
       Laps laps) {
@@ -90,7 +90,7 @@ final class TickRouter {
     this.phrases = phrases;
     this.mostPicks = mostPicks;
     this.table = table;
-    this.newcomers = newcomers;
+    this.screens = screens;
     this.summaries = summaries;
     batch = new RecordBatch(phrases);
     scan = new BoxScan(table);
@@ -109,7 +109,7 @@ final class TickRouter {
     recordsBefore = 0;
     posts = 0;
     overflowed = false;
-    screening = newcomers.begin(tick);
+    screening = screens.begin(tick);
     IntArrayList records = new IntArrayList(2 * tick.count());
     if (!tick.isPlan()) {
       tick.forEach(
@@ -122,7 +122,7 @@ final class TickRouter {
     }
     emptyBatch();
     if (!overflowed) {
-      newcomers.end(hits);
+      screens.end(hits);
       int[] picks = new int[hitCount];
       int[] slotEnds = sortBySlot(picks);
       if (hitCount + inheritedPicks(groups, slotEnds) <= mostPicks) {
@@ -210,7 +210,7 @@ final class TickRouter {
         makeRoom(found);
         System.arraycopy(scan.hits(), from, hits, hitCount, found);
         if (screening) {
-          newcomers.screen(batch, probedRecords[probe], t, hits, hitCount, hitCount + found);
+          screens.screen(batch, probedRecords[probe], t, hits, hitCount, hitCount + found);
         }
         addTerm(probedRecords[probe], t, found);
       }
@@ -256,7 +256,7 @@ final class TickRouter {
   private int[] sortBySlot(int[] picks) {
     int[] next = new int[table.slotLimit()];
     for (int i = 0; i < hitCount; i++) {
-      if (hits[i] != Newcomers.STOPPED) {
+      if (hits[i] != Screens.STOPPED) {
         next[hits[i]]++;
       }
     }
@@ -268,7 +268,7 @@ final class TickRouter {
     int[] ends = hitEnds.elements();
     for (int item = 0, i = 0; item < hitEnds.size(); item++) {
       for (; i < ends[item]; i++) {
-        if (hits[i] != Newcomers.STOPPED) {
+        if (hits[i] != Screens.STOPPED) {
           picks[next[hits[i]]++] = item;
         }
       }

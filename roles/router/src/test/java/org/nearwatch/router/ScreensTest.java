@@ -15,14 +15,14 @@ import org.nearwatch.engine.Engine;
 import org.nearwatch.routing.Boxes;
 
 /** What a group gets beyond the circles that it needs: for newcomers, and in boxes' corners. */
-class NewcomersTest {
+class ScreensTest {
   private static final int DEGREE = 10_000_000;
   private static final int GROUP = 1;
 
   private final FeedBuilder feed = new FeedBuilder();
   private final SummaryTable table = new SummaryTable();
 
-  NewcomersTest() {
+  ScreensTest() {
     install(lamps(Box.ofCircle(0, 50 * DEGREE, 1e-6)), 0);
   }
 

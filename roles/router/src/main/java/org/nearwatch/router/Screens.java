@@ -29,7 +29,7 @@ import org.nearwatch.core.record.Tick;
  * when any other circle is added to its term. Only subscriptions that no post can leave are
  * followed, since a router does not see the removes of the others' ticks.
  */
-final class Newcomers {
+final class Screens {
   /** Marks a hit that a screen has stopped. */
   static final int STOPPED = -1;
 
@@ -71,7 +71,7 @@ final class Newcomers {
   private int turn;
   private long stopped;
 
-  Newcomers(BoxTable table, int turns) {
+  Screens(BoxTable table, int turns) {
     this.table = table;
     this.turns = turns;
   }
