@@ -490,7 +490,7 @@ public final class Engine {
 
   /** Gives all the posts with shards that are in results, with repeats. */
   public void forEachBorrowed(BorrowedSink sink) {
-    forEachSubscription(
+    forEachAwake(
         view -> {
           for (int i = 0; i < view.filled(); i++) {
             if (view.shard(i) != RankedMatch.NO_SHARD) {

@@ -45,9 +45,9 @@ record EngineSnapshot(Store store, long lastPosition, Fates fates) {
     Dictionary.write(out, store.index);
     out.varint(store.size());
     Arena arena = store.subscriptions.arena;
-    long[] positions = new long[store.subscriptions.referenceLimit()];
+    long[] positions = new long[store.size() + store.subscriptions.awakePlaces()];
     int[] count = {0};
-    store.subscriptions.forEachInMemory(
+    store.subscriptions.forEachWithTail(
         record -> {
           byte[] page = arena.page(record);
           int at = Arena.at(record);

@@ -86,6 +86,8 @@ final class Subscriptions {
   /** An entry of {@link #revisedAt}, in a table that has just doubled. */
   static final int REVISION_BYTES = 44;
 
+  private static final int WARMED_AT_ONCE = 64;
+
   /** What comes before the filters. */
   private static final int FILTERS_HEAD = Picky.BYTES + Integer.BYTES;
 
@@ -328,6 +330,29 @@ final class Subscriptions {
   void forEachInMemory(IntConsumer visitor) {
     for (long record : RadixSort.byBits(byPosition.addresses(), 0, arena.addressBits())) {
       visitor.accept((int) record);
+    }
+  }
+
+  /**
+   * The same, for a visitor that reads what lies past each list. The processor cannot guess where
+   * that is, and the empty lists of sleepers are not read.
+   */
+  void forEachWithTail(IntConsumer visitor) {
+    long[] all = RadixSort.byBits(byPosition.addresses(), 0, arena.addressBits());
+    int[] some = new int[WARMED_AT_ONCE];
+    for (int from = 0; from < all.length; from += some.length) {
+      int count = Math.min(some.length, all.length - from);
+      for (int i = 0; i < count; i++) {
+        some[i] = (int) all[from + i];
+      }
+      arena.warm(some, count, HEAD_BYTES);
+      for (int i = 0; i < count; i++) {
+        some[i] = Arena.address(some[i], resultsEnd(arena.page(some[i]), Arena.at(some[i])));
+      }
+      arena.warm(some, count, Arena.WARM_BYTES);
+      for (int i = 0; i < count; i++) {
+        visitor.accept((int) all[from + i]);
+      }
     }
   }
 

@@ -116,6 +116,8 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   private Losses losses = Plan.EMPTY.losses();
   private BooleanSupplier shortOfDisk = () -> false;
   private LongConsumer leapt = _ -> {};
+  private long countDiskAtMillis = Long.MIN_VALUE;
+  private boolean hasDiskLeft;
   private long abandoned;
   private long withdrawn;
 
@@ -211,7 +213,12 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   }
 
   private boolean mayStock() {
-    return !isHeld() && !bodies.isShedding() && room.hasDiskLeft();
+    // Counting goes through every copy, and each step asks for each shard.
+    if (loop.nowMillis() >= countDiskAtMillis) {
+      countDiskAtMillis = loop.nowMillis() + 2 * REVIEW_MILLIS;
+      hasDiskLeft = room.hasDiskLeft();
+    }
+    return hasDiskLeft && !isHeld() && !bodies.isShedding();
   }
 
   /** Follows the feed from the copy's position. It is served once it has caught up. */

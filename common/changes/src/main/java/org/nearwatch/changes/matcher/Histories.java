@@ -1,5 +1,7 @@
 package org.nearwatch.changes.matcher;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -28,11 +30,15 @@ final class Histories implements CopyObserver {
   private static final class Copy {
     final Engine engine;
     final StepMarks marks = new StepMarks();
+    long position;
+
+    /** While none is kept, it is empty and stands still. */
     CopyHistory history;
 
     Copy(Engine engine, CopyHistory history) {
       this.engine = engine;
       this.history = history;
+      position = history.position();
     }
   }
 
@@ -41,7 +47,9 @@ final class Histories implements CopyObserver {
   private final Loop loop;
   private final long maxBytes;
   private final LongSupplier spareBytes;
-  private final SortedMap<Integer, Copy> copies = new TreeMap<>();
+
+  /** Each step looks up all of them, with cold caches, so it is no tree. */
+  private final Int2ObjectMap<Copy> copies = new Int2ObjectLinkedOpenHashMap<>();
 
   /** By child: its parents' history, so that no split or merge interrupts a round. */
   private final SortedMap<Integer, Legacy> legacies = new TreeMap<>();
@@ -79,7 +87,11 @@ final class Histories implements CopyObserver {
   public void advanced(int group, long tick, long position) {
     Copy copy = Objects.requireNonNull(copies.get(group));
     copy.marks.stepped(tick, position, loop.nowMillis());
-    Trail trail = kept ? copy.engine.takeTrail() : null;
+    copy.position = position;
+    if (!kept) {
+      return;
+    }
+    Trail trail = copy.engine.takeTrail();
     if (trail == null) {
       copy.history = new CopyHistory(position);
       return;
@@ -123,7 +135,7 @@ final class Histories implements CopyObserver {
       halves.clear();
       for (Copy copy : copies.values()) {
         copy.engine.keepTrail(on ? trails : null);
-        copy.history = new CopyHistory(copy.history.position());
+        copy.history = new CopyHistory(copy.position);
       }
     }
   }
@@ -133,8 +145,10 @@ final class Histories implements CopyObserver {
     for (var each : List.of(legacies, halves)) {
       each.values().removeIf(legacy -> loop.nowMillis() - legacy.atMillis > LEGACY_MILLIS);
     }
-    copies.values().forEach(copy -> copy.history.hold(aims));
-    fit();
+    if (kept) {
+      copies.values().forEach(copy -> copy.history.hold(aims));
+      fit();
+    }
   }
 
   /**
@@ -167,12 +181,12 @@ final class Histories implements CopyObserver {
   }
 
   long highest() {
-    return copies.values().stream().mapToLong(copy -> copy.history.position()).max().orElse(0);
+    return copies.values().stream().mapToLong(copy -> copy.position).max().orElse(0);
   }
 
   List<Long> marks() {
     return copies.values().stream()
-        .map(copy -> copy.marks.best(copy.history.position(), loop.nowMillis()))
+        .map(copy -> copy.marks.best(copy.position, loop.nowMillis()))
         .distinct()
         .toList();
   }

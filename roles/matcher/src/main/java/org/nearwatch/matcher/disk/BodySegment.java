@@ -212,19 +212,12 @@ public final class BodySegment implements BodySource {
     return first <= lastPosition && last >= firstPosition;
   }
 
-  /** Whether it has the body, and has yet to fail a read. It does not look at the disk. */
-  boolean isTrustedFor(long position) {
-    return overlaps(position, position) && findIfTrusted(position) != null;
+  PositionFilter filter() {
+    return filter;
   }
 
-  BodyIndex.@Nullable Cursor findIfTrusted(long position) {
-    return failed ? null : find(position);
-  }
-
-  /** The room that a body takes, or 0 if it is not here. It does not look at the disk. */
-  int bytesOf(long position) {
-    BodyIndex.Cursor body = overlaps(position, position) ? find(position) : null;
-    return body == null ? 0 : body.bytes;
+  BodyIndex index() {
+    return index;
   }
 
   private BodyIndex.@Nullable Cursor find(long position) {

@@ -7,7 +7,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -106,6 +105,7 @@ public final class BodyStore {
   private long storedBytes;
   private long refusals;
   private long diskBytes;
+  private long count;
 
   private long buffersWritten;
   private long unwrittenBytes;
@@ -137,9 +137,7 @@ public final class BodyStore {
   /** Hides the bodies that the {@link Provenance} has cut off. */
   void applyCuts() {
     replace(segments.stream().filter(provenance::cutsAll).toList(), List.of());
-    segments =
-        segments.stream().map(file -> file.through(provenance.through(file.name()))).toList();
-    finder = new FileFinder(segments);
+    use(segments.stream().map(file -> file.through(provenance.through(file.name()))).toList());
   }
 
   /** No file from before the start has a later body. */
@@ -251,17 +249,7 @@ public final class BodyStore {
 
   /** Tells, on any one thread, which records the present files have. */
   public LongPredicate inFiles() {
-    List<BodySegment> files = new ArrayList<>(segments);
-    return position -> {
-      for (int i = 0; i < files.size(); i++) {
-        if (files.get(i).isTrustedFor(position)) {
-          // The next is mostly of the same group, and so in the same file.
-          Collections.swap(files, 0, i);
-          return true;
-        }
-      }
-      return false;
-    };
+    return new FileFinder(segments)::has;
   }
 
   /** The record at a position if it is in memory, and otherwise null. */
@@ -509,10 +497,15 @@ public final class BodyStore {
     changed.removeAll(removed);
     changed.addAll(added);
     changed.sort(BodySegment.NEWEST_FIRST);
-    segments = List.copyOf(changed);
-    finder = new FileFinder(segments);
-    diskBytes = segments.stream().mapToLong(BodySegment::fileBytes).sum();
+    use(List.copyOf(changed));
     discard(removed);
+  }
+
+  private void use(List<BodySegment> files) {
+    segments = files;
+    finder = new FileFinder(files);
+    diskBytes = files.stream().mapToLong(BodySegment::fileBytes).sum();
+    count = files.stream().mapToLong(BodySegment::count).sum();
   }
 
   /** Gives the claims of a round of compaction that begins, or all when it has ended. */
@@ -545,7 +538,7 @@ public final class BodyStore {
 
   /** The bodies in files, repeats and garbage included. */
   public long count() {
-    return segments.stream().mapToLong(BodySegment::count).sum();
+    return count;
   }
 
   public long diskBytes() {

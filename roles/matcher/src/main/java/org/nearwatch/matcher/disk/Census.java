@@ -55,14 +55,13 @@ record Census(List<Usage> segments, PositionList absent) {
   static long bytesOf(PositionList bodies, List<BodySegment> segments) {
     int stride = Math.max(1, Math.ceilDiv(bodies.size(), SAMPLE));
     PositionList.Cursor list = bodies.cursor();
+    FileFinder files = new FileFinder(segments);
     long bytes = 0;
     for (int i = 0; i < bodies.size(); i++) {
       long position = list.take();
-      int found = 0;
-      for (int file = 0; i % stride == 0 && found == 0 && file < segments.size(); file++) {
-        found = segments.get(file).bytesOf(position);
+      if (i % stride == 0) {
+        bytes += (long) files.bytesOf(position) * Math.min(stride, bodies.size() - i);
       }
-      bytes += (long) found * Math.min(stride, bodies.size() - i);
     }
     return bytes;
   }

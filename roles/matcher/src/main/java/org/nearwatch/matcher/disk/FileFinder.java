@@ -4,7 +4,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Looks for bodies in some files, on the loop. There are hundreds, so their spans lie in one array.
+ * Looks for bodies in some files, on one thread. There are hundreds, and those of fetched groups
+ * and of stocked posts span nearly all positions. So it reads only their filters, in a loop whose
+ * cache misses overlap. A file that has failed a read counts as having nothing.
  */
 final class FileFinder {
   private final BodySegment[] files;
@@ -12,24 +14,34 @@ final class FileFinder {
   /** The first and last position of each. */
   private final long[] spans;
 
-  /** The files of fetched groups all span the same positions, but a result's bodies share one. */
+  private final long[][] filters;
+
+  /** The next body is mostly of the same group, and so in the same file. */
   private int latest;
 
   FileFinder(List<BodySegment> all) {
     files = all.toArray(BodySegment[]::new);
     spans = new long[2 * files.length];
+    filters = new long[files.length][];
     for (int i = 0; i < files.length; i++) {
       spans[2 * i] = files[i].firstPosition();
       spans[2 * i + 1] = files[i].lastPosition();
+      filters[i] = files[i].filter().words;
     }
   }
 
-  /** Whether a file that has yet to fail a read has the body. It does not look at the disk. */
+  /** It does not look at the disk. */
   boolean has(long position) {
     return find(position) != null;
   }
 
-  /** The record, if such a file has it and that needs no wait for the disk. */
+  /** The room that a body takes, or 0 if it is not here. */
+  int bytesOf(long position) {
+    BodyIndex.Cursor body = find(position);
+    return body == null ? 0 : body.bytes;
+  }
+
+  /** The record, if that needs no wait for the disk. */
   byte @Nullable [] readIfCached(long position) {
     BodyIndex.Cursor body = find(position);
     return body == null ? null : files[latest].readIfCached(body);
@@ -41,9 +53,12 @@ final class FileFinder {
   }
 
   private BodyIndex.@Nullable Cursor findAmong(int from, int to, long position) {
+    long hash = PositionFilter.hash(position);
     for (int i = from; i < to; i++) {
-      if (spans[2 * i] <= position && position <= spans[2 * i + 1]) {
-        BodyIndex.Cursor body = files[i].findIfTrusted(position);
+      if (((position - spans[2 * i]) | (spans[2 * i + 1] - position)) >= 0
+          && PositionFilter.mayHave(filters[i], hash)
+          && !files[i].hasFailed()) {
+        BodyIndex.Cursor body = files[i].index().find(position);
         if (body != null) {
           latest = i;
           return body;

@@ -7,22 +7,30 @@ import it.unimi.dsi.fastutil.HashCommon;
  * groups all span the same positions, and this passes over a wrong one for a single cache miss.
  */
 final class PositionFilter {
-  private final long[] words;
+  final long[] words;
 
   PositionFilter(long[] positions) {
     words = new long[positions.length / Long.BYTES + 1];
     for (long position : positions) {
-      long hash = HashCommon.murmurHash3(position);
-      words[word(hash)] |= bits(hash);
+      long hash = hash(position);
+      words[word(words, hash)] |= bits(hash);
     }
   }
 
-  boolean mayHave(long position) {
-    long hash = HashCommon.murmurHash3(position);
-    return (~words[word(hash)] & bits(hash)) == 0;
+  static long hash(long position) {
+    return HashCommon.murmurHash3(position);
   }
 
-  private int word(long hash) {
+  boolean mayHave(long position) {
+    return mayHave(words, hash(position));
+  }
+
+  /** For a caller that asks many filters about one position. */
+  static boolean mayHave(long[] words, long hash) {
+    return (~words[word(words, hash)] & bits(hash)) == 0;
+  }
+
+  private static int word(long[] words, long hash) {
     return (int) (((hash >>> 32) * words.length) >>> 32);
   }
 
