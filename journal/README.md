@@ -125,6 +125,7 @@ The rest is by subject: [the whole system](#the-whole-system),
 
 - [matcher-floor](matcher-floor.md): A matcher's cost against its roofline. **Partly superseded** by [matcher-cold-blocks](matcher-cold-blocks.md), for the engine's floor.
 - [matcher-cold-blocks](matcher-cold-blocks.md): Where a full matcher's engine waits for memory, and work that was repeated for each copy.
+- [matcher-among-sleepers](matcher-among-sleepers.md): Bodies read on the loop, what else a mostly sleeping matcher pays for, and the options of compiler and collector.
 - [matcher-copies](matcher-copies.md): How a matcher gets copies and lets go of them without losing the last one.
 - [matcher-body-store](matcher-body-store.md): Storing post bodies and taking checkpoints off the loop.
 - [matcher-crew](matcher-crew.md): A heavy step's engines run on up to three threads.

@@ -1,0 +1,84 @@
+# What a matcher costs when most results sleep
+
+**Problem.** In `market`, 14 matchers took 5.7 cores before the surge, and 18 took 9.8 at full size, though only 240,000 and 2 million copies of results were awake. The aim was 2 cores, and 5 in the surge. **It is missed.**
+
+## The floor
+
+Each second the 14 together take 950,000 records, 1.5 million probes, 350,000 insertions, 22,000 results with 100,000 bodies, 2,000 reads and 170,000 checkpointed subscriptions.
+At the [measured price of a cold block](matcher-cold-blocks.md), 45 ns, and 5 µs a message:
+
+| before the surge, cores | floor | one machine | full size |
+|---|--:|--:|--:|
+| Engines: 3 blocks a probe, 3 a candidate, 2 an insertion | 0.42 | 1.0 | 1.3 |
+| Taking in ticks: 0.25 µs a record | 0.24 | 0.5 | 0.9 |
+| Bodies: 65,000 from files, at 1.3 µs | 0.08 | 0.9 | 1.5 |
+| Results, and 14,000 frames | 0.09 | 0.4 | 0.6 |
+| Refills, the stock and the store's answers | 0.06 | 0.5 | 2.3 |
+| Checkpoints and compaction | 0.04 | 0.3 | 0.9 |
+| Compilers | 0 | 1.4 | 0.2 |
+| The rest: sockets, timers, the collector | 0.1 | 0.7 | 2.1 |
+| **All** | **1.0** | **5.7** | **9.8** |
+
+## Method
+
+Whole runs gave the profiles, on a machine that others kept busy, so only processor time counts. Two throwaway programs timed the engine, with several builds in one JVM, taking turns step by step, and 8 MB read in between.
+All builds ended with the same results. Differences under 2% mean nothing.
+
+- *The tape* is all that one matcher was given in a real run. Its 12 steady seconds have 1.6 million probes and 339,000 insertions.
+- *The lanes* are one matcher's part of a surge that is let in whole: 43,000 newcomers in 14 engines, with filters, removes and fills.
+
+## What was kept
+
+| change | measured on | before | after |
+|---|---|--:|--:|
+| The loop reads bodies whose pages are cached | results held for the disk, a second | 5,500 | under 5 |
+| A remove's position goes with what it took, and no pass looks for it. Blind removes are looked for once a batch | the tape, ms | 816 | 742 |
+| The marks that sift removes go by the places that are awake. They had waited for futile probes in proportion to all, and never came | the tape, ms | 742 | 698 |
+| A snapshot warms what lies past each list | ns a subscription | 336 | 289 |
+| The survey for the stock reads only the heads of sleepers | ns a subscription | 124 | 56 |
+| The room on the disk is counted ten times a second, not for each shard in each step | full size, cores | 0.4 | not run |
+| No history is made while nobody reads changes | the same | 0.1 | not run |
+| The filters of all files are read in one loop | the same | 0.7 | not run |
+
+**A read that cannot wait.** For 230 bytes at random in 800 MB, `pread` took 1.3 µs, `preadv2` with `RWF_NOWAIT` 1.1, and `mincore` with a copy from a mapping 1.25. The last is in the JDK, as `MemorySegment.isLoaded`, and needs no second descriptor.
+A page could be evicted in the microsecond between the two calls, and the loop would then wait for one read. Other threads still use `pread`, since a fault in a mapping would hold up the collector while the disk hangs.
+A test first took a page out of the cache by cutting the file short, and `mincore` still called it cached. It now uses a hole.
+
+## What did not help
+
+| the engine | the tape | the lanes |
+|---|--:|--:|
+| A newcomer keeps 3 spares for its first 10 s: 14 and 19% fewer insertions | 0.98 | 0.95 |
+| A gate from a filter's first refusal: 24 and 20% fewer candidates | 1.09 | 0.98 |
+| Pulling from lists of 6 leaves, or of 1, and not only of 24 | | 1.07, 1.12 |
+| 4 lanes for 14, or 1 | | 0.89, 0.99 |
+| A post's attributes and date found once a batch | 0.99, and decoding 1.05 | 0.97 |
+| Stamps moved by a loop | 1.00 | 1.00 |
+| All ten lines of a record warmed | 1.01 | 0.97 |
+
+I expected the surge to follow its insertions, 106 for each copy of a newcomer. It follows nothing alone: past the 13% that warms records, no method has over 7%.
+
+**The compilers.** Matchers of one run had different options, three or four each. The figures are processor seconds of one matcher in the 30 measured.
+
+| option | optimising compiler | loop | the engine, when hot |
+|---|--:|--:|--:|
+| As shipped | 2.5 | 8.1 | 1 |
+| No uncommon traps, so that a surge recompiles nothing | 1.2 | 8.9 | 1.2 |
+| Thresholds about 12 times as high | 1.7 | 8.5 | |
+| Half the inlining, and fewer passes over loops | 1.1 | 8.2 | 1.12 |
+
+By themselves the passes over loops are a tenth of the compiling. `InlineSmallCode=500` alone saves a quarter of it, and costs 3%. What is compiled after three minutes is a long tail, six methods a second.
+It ends: the full-size run was older, and had 0.2 cores. So nothing was traded for it.
+
+**The collector** paused a matcher 63 times in 90 s, for 1.1 s in all. With a fifth of the heap as the least young generation and 15% of waste allowed, that was 32 times and 0.6 s, and with twice the heap 18 and 0.4.
+The longest pause stayed at 50 to 90 ms. Both take room that a full matcher has not got.
+
+**An idle matcher** with 20,000 subscriptions and 2,000 posts a second took 36 ms a second on its loop, at 80 wake-ups. Engines had 4, sockets and waiting about 9, and all timers 6. No other item had over 2.
+As [before](routing-sets.md#an-idle-matcher), what is left is cold code for each tick.
+
+## What stands in the way
+
+- **Unwatched newcomers** make about four fifths of the steady insertions, in their 5 s of grace. A grace of 1 s would keep 63% of that, by arithmetic, and a late watcher in a surge would then need a wake.
+  Born asleep they would save about 1.2 cores with the routers', but every watched one would wait for two more trips through the log.
+- **Each process pays for its compiler and for most of each tick.** Six matchers took 4.4 cores where 14 took 6.3, but their loops were full in the surge.
+- **Sleepers are checkpointed though they have not changed:** 0.8 cores and 200 MB a second at full size. That needs checkpoints of two files.
