@@ -123,11 +123,20 @@ public final class BodySegment implements BodySource {
     DiskFile file = disk.open(name);
     try {
       BodySegment segment = open(name, file);
-      file.keepAtHand();
+      segment.keepAtHand();
       return segment;
     } catch (IOException | RuntimeException e) {
       file.close();
       throw e;
+    }
+  }
+
+  /** A file that the system will not map is sound all the same, and other threads read it. */
+  private void keepAtHand() {
+    try {
+      file.keepAtHand();
+    } catch (IOException e) {
+      LOG.warn("{} cannot be mapped, so its bodies take longer to read: {}", name, e.toString());
     }
   }
 
