@@ -31,7 +31,7 @@ All builds ended with the same results. Differences under 2% mean nothing.
 
 | change | measured on | before | after |
 |---|---|--:|--:|
-| The loop reads bodies whose pages are cached | results held for the disk, a second | 5,500 | under 5 |
+| The loop reads bodies whose pages are cached | bodies read by other threads, a second, all awake until the cache ran short | about 60,000 when asleep | under 20 |
 | A remove's position goes with what it took, and no pass looks for it. Blind removes are looked for once a batch | the tape, ms | 816 | 742 |
 | The marks that sift removes go by the places that are awake. They had waited for futile probes in proportion to all, and never came | the tape, ms | 742 | 698 |
 | A snapshot warms what lies past each list | ns a subscription | 336 | 289 |
@@ -55,6 +55,8 @@ A test first took a page out of the cache by cutting the file short, and `mincor
 | A post's attributes and date found once a batch | 0.99, and decoding 1.05 | 0.97 |
 | Stamps moved by a loop | 1.00 | 1.00 |
 | All ten lines of a record warmed | 1.01 | 0.97 |
+
+Boxes at a price of 8 or 2, not 32, took 2 and 4% of the tape's probes away, for 1.9 and 2.6 times the boxes.
 
 I expected the surge to follow its insertions, 106 for each copy of a newcomer. It follows nothing alone: past the 13% that warms records, no method has over 7%.
 
