@@ -48,7 +48,7 @@ def refusal(claim: Claim, row: Row, write: Future[Receipt]) -> str | None:
     try:
         write.result()
     except NearwatchError as failure:
-        if failure.passing or failure.status not in (400, 413):
+        if not failure.invalid:
             raise
         claim.withdraw(str(row["id"]))
         return failure.message

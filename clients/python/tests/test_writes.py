@@ -76,7 +76,7 @@ class Writes(unittest.TestCase):
         for bad in fields:
             with self.subTest(bad), self.assertRaises(NearwatchError) as raised:
                 self.client.post(lat=1, lon=2, **bad)
-            self.assertEqual(raised.exception.status, 400)
+            self.assertEqual((raised.exception.status, raised.exception.invalid), (400, True))
         self.assertEqual(self.batches, [])
 
     def test_a_callback_that_would_wait_for_its_own_thread_is_told_so(self) -> None:
@@ -114,6 +114,13 @@ class Answers(unittest.TestCase):
         parsed = _json.parse(f'{{"matches": [ {{"data": {digits}}} , {{"attributes": {{"data": 1}}}} ], "data": [ ]}}')
         self.assertEqual([match.get("data_json") for match in parsed["matches"]], [digits, None])
         self.assertEqual((parsed["matches"][0]["data"], parsed["data_json"]), (Decimal(digits), "[ ]"))
+
+    def test_only_a_writes_own_refusal_calls_it_invalid(self) -> None:
+        problem = '{"status":400,"detail":"no"}'
+        refusals = [Answer(413, "<html>"), Answer(400, problem), Answer(200, f'{{"error":{problem}}}')]
+        with Nearwatch(play(self, Answer(200), *refusals)[0]) as client:
+            failures = [client.later.withdraw("a").exception(PATIENCE) for _ in refusals]
+        self.assertEqual([isinstance(each, NearwatchError) and each.invalid for each in failures], [False, False, True])
 
     def test_a_call_turns_to_the_next_gateway(self) -> None:
         url, requests = play(self, Answer(0), Answer(200, "{}"))

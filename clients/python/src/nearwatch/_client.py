@@ -166,6 +166,7 @@ class Nearwatch(Writes[Receipt]):
             if not self._queue.offer(line, wait=not is_sender_thread()):
                 raise NearwatchError(429, f"{QUEUED_WRITES} writes are waiting already")
         except NearwatchError as failure:
+            failure.invalid = not failure.passing
             line.outcome.set_exception(failure)
         return line.outcome
 

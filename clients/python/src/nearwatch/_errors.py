@@ -20,6 +20,8 @@ class NearwatchError(Exception):
         """Whether a later try may succeed. The outcome of such a write is unknown."""
         self.in_doubt = self.passing and status not in (412, 429)
         """Whether the request may have taken effect."""
+        self.invalid = False
+        """Whether this one write breaks a rule. Otherwise a 400 or 413 may be of its whole batch, or a proxy's."""
 
     def __str__(self) -> str:
         return self.message

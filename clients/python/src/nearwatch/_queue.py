@@ -213,6 +213,7 @@ class WriteQueue:
             is_in_turn = i > last_stored and not refused.problem.get("singly")
             if is_final and refused.status != 403:
                 # The fault is in the write itself, so no earlier try stored it either.
+                refused.invalid = refused.status in (400, 413)
                 line.outcome.set_exception(refused)
             elif is_final or last_stored_of.get(line.post_id, -1) > i:
                 # Sent again, it would undo the later write to its post.

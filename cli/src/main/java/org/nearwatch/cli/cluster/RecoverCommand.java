@@ -16,7 +16,9 @@ import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.log.LostKeys;
+import org.nearwatch.log.SoleConsensus;
 import org.nearwatch.raft.ForcedRecovery;
+import org.nearwatch.runtime.FolderDisk;
 import org.nearwatch.runtime.NodeRuntime;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -63,6 +65,11 @@ public final class RecoverCommand implements Callable<Integer> {
   boolean dropsKeys;
 
   @Option(
+      names = "--drop-damaged-entries",
+      description = "Instead, have a single server go on without the last writes of its log.")
+  boolean dropsEntries;
+
+  @Option(
       names = "--keys",
       paramLabel = "DIR",
       description = "For that, the nodes' TLS keys, if they have any.")
@@ -70,12 +77,18 @@ public final class RecoverCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (without.isEmpty() && !dropsKeys) {
-      throw new ParameterException(command.commandLine(), "Give --without or --drop-damaged-keys.");
+    if (without.isEmpty() && !dropsKeys && !dropsEntries) {
+      throw new ParameterException(
+          command.commandLine(),
+          "Give --without or --drop-damaged-keys, or for a single server --drop-damaged-entries.");
     }
-    ClusterSpec cluster =
-        (without.isEmpty() ? ClusterFile.readEither(clusterFile) : ClusterFile.read(clusterFile))
-            .toSpec();
+    ClusterFile file =
+        without.isEmpty() ? ClusterFile.readEither(clusterFile) : ClusterFile.read(clusterFile);
+    if (dropsEntries && (file.single() == null || dropsKeys)) {
+      throw new IllegalArgumentException(
+          "--drop-damaged-entries is for a single server, and goes with no other way to recover");
+    }
+    ClusterSpec cluster = file.toSpec();
     NodeSpec self =
         cluster.withRole(Role.LOG).stream()
             .filter(node -> node.name().equals(name))
@@ -91,6 +104,13 @@ public final class RecoverCommand implements Callable<Integer> {
     requireOwn(dir.resolve(BackupManifest.FILES));
     if (dropsKeys) {
       dropKeys(cluster, self);
+      return 0;
+    } else if (dropsEntries) {
+      try (var disk = new FolderDisk(dir)) {
+        FolderOwner.claim(dir, name);
+        SoleConsensus.orderRecovery(disk);
+      }
+      command.commandLine().getOut().println("Start it as usual. It goes on from the last entry that it can read, and positions leap.");
       return 0;
     }
     // The runtime takes the folder's lock, which a running node holds. It runs no logic here.

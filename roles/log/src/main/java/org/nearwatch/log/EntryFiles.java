@@ -22,17 +22,21 @@ import org.nearwatch.core.wire.WireWriter;
  *   entries-INDEX  frames, from that entry on
  *   frame          length:4, the body's checksum:4, a checksum of those and the frame's offset:4, body
  *   body           format, then a list of: term, index, entry
+ *   synced-INDEX   empty; the entries through that one were synced
  * </pre>
  */
 final class EntryFiles {
   /*
    * A frame is synced before the next is begun, and a file is never appended to after a restart or
    * a failure. So a power cut can tear only a file's last frame, which nobody has heard of. Reading
-   * steps over whatever is unsound. Damage to an entry that counts shows as a gap before the next.
+   * steps over whatever is unsound. Damage to an entry that counts shows as a gap before the next,
+   * or before the mark. That is renamed after each sync, and is not synced itself: a power cut may
+   * set it back, but it is never ahead.
    */
 
   static final String PREFIX = "entries-";
 
+  private static final String MARK = "synced-";
   private static final Format FORMAT = new Format("sole-entries", 1);
   private static final int HEAD_BYTES = 12;
 
@@ -47,6 +51,7 @@ final class EntryFiles {
   private final NavigableMap<Long, Long> files = new TreeMap<>();
 
   private @Nullable DiskFile open;
+  private @Nullable String mark;
 
   EntryFiles(Disk disk) {
     this.disk = disk;
@@ -54,9 +59,43 @@ final class EntryFiles {
 
   /** The entry that each file begins with, in order. */
   List<Long> starts() throws IOException {
+    return numbered(PREFIX);
+  }
+
+  /** An entry that is known to have been durable, or -1. */
+  long readMark() throws IOException {
+    long synced = -1;
+    for (long each : numbered(MARK)) {
+      deleteMark();
+      mark = name(MARK, each);
+      synced = each;
+    }
+    return synced;
+  }
+
+  private void deleteMark() throws IOException {
+    if (mark != null) {
+      disk.delete(mark);
+      mark = null;
+    }
+  }
+
+  private void moveMark(long index) throws IOException {
+    String old = mark;
+    // After a failure it is made anew.
+    mark = null;
+    if (old == null) {
+      disk.open(name(MARK, index)).close();
+    } else {
+      disk.rename(old, name(MARK, index));
+    }
+    mark = name(MARK, index);
+  }
+
+  private List<Long> numbered(String prefix) throws IOException {
     return disk.list().stream()
-        .filter(name -> name.matches(PREFIX + "\\d{19}"))
-        .map(name -> Long.parseLong(name.substring(PREFIX.length())))
+        .filter(name -> name.matches(prefix + "\\d{19}"))
+        .map(name -> Long.parseLong(name.substring(prefix.length())))
         .toList();
   }
 
@@ -143,6 +182,7 @@ final class EntryFiles {
     try {
       file.append(data, 0, frame.size());
       file.sync();
+      moveMark(entries.getLast().point().index());
     } catch (IOException e) {
       closeFile();
       throw e;
@@ -167,6 +207,19 @@ final class EntryFiles {
     }
   }
 
+  /** Gives up all entries, and begins at this one. The replica must be durable up to it. */
+  void startOver(long next) throws IOException {
+    var _ = begin(next);
+    for (long start : starts()) {
+      if (start != next) {
+        disk.delete(name(start));
+      }
+    }
+    files.keySet().retainAll(List.of(next));
+    deleteMark();
+    disk.syncNames();
+  }
+
   private void closeFile() throws IOException {
     DiskFile file = open;
     open = null;
@@ -176,6 +229,10 @@ final class EntryFiles {
   }
 
   private static String name(long index) {
-    return String.format(Locale.ROOT, "%s%019d", PREFIX, index);
+    return name(PREFIX, index);
+  }
+
+  private static String name(String prefix, long index) {
+    return String.format(Locale.ROOT, "%s%019d", prefix, index);
   }
 }

@@ -3,10 +3,12 @@ package org.nearwatch.log;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Trouble;
+import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.log.EntryFiles.Kept;
@@ -28,6 +30,9 @@ public final class SoleConsensus implements Consensus {
   /** For a disk that refuses, and a replica that cannot apply. */
   private static final long RETRY_MILLIS = 20;
 
+  private static final String ORDER = "recovery-order";
+
+  private final Disk disk;
   private final Loop loop;
   private final Replica replica;
   private final EntryFiles files;
@@ -46,12 +51,13 @@ public final class SoleConsensus implements Consensus {
   /** The entries that must be synced before they are applied, and are not yet. */
   private final ArrayDeque<Long> awaited = new ArrayDeque<>();
 
-  private boolean isOpen;
+  private @Nullable Runnable afterReplay;
   private boolean isBusy;
   private boolean isRetrying;
   private @Nullable String refusal;
 
   public SoleConsensus(Env env, Replica replica) {
+    disk = env.disk();
     loop = env.loop();
     this.replica = replica;
     files = new EntryFiles(env.disk());
@@ -76,38 +82,70 @@ public final class SoleConsensus implements Consensus {
         point -> loop.offload(() -> open(point, starts), this::replay, SoleConsensus::stop));
   }
 
-  private record Tail(List<Kept> entries, LogPoint end) {}
-
-  private Tail open(LogPoint saved, List<Long> starts) throws IOException {
-    List<Kept> entries = files.readAfter(saved.index());
-    LogPoint end = saved;
-    for (Kept each : entries) {
-      // A frame whose sync failed may be there beside its second try.
-      if (each.point().index() > end.index() + 1) {
-        throw lost(end);
-      }
-      end = each.point().index() > end.index() ? each.point() : end;
-    }
-    boolean isNew = saved.equals(LogPoint.NONE) || saved.equals(Restoration.POINT);
-    if (starts.isEmpty() ? !isNew : starts.getLast() > end.index() + 1) {
-      throw lost(end);
-    }
-    var _ = files.begin(end.index() + 1);
-    return new Tail(entries, end);
+  /** Has the next start go on from the last entry that it can reach, with a leap. Blocks. */
+  public static void orderRecovery(Disk disk) throws IOException {
+    disk.writeAtomically(ORDER, new byte[0], 0);
   }
 
-  private static IOException lost(LogPoint end) {
-    return new IOException(
-        ("its files %s* are damaged or missing after entry %d, so acknowledged writes may be"
-                + " lost. There is no other copy: restore a backup")
-            .formatted(EntryFiles.PREFIX, end.index()));
+  private record Tail(List<Kept> entries, LogPoint end, boolean isOrdered) {}
+
+  private Tail open(LogPoint saved, List<Long> starts) throws IOException {
+    List<Kept> entries = new ArrayList<>();
+    LogPoint end = saved;
+    long reached = Math.max(files.readMark(), starts.isEmpty() ? -1 : starts.getLast() - 1);
+    for (Kept each : files.readAfter(saved.index())) {
+      reached = Math.max(reached, each.point().index());
+      // A frame whose sync failed may be there beside its second try.
+      if (each.point().index() == end.index() + 1) {
+        entries.add(each);
+        end = each.point();
+      }
+    }
+    if (disk.list().contains(ORDER)) {
+      return new Tail(entries, end, /* isOrdered= */ true);
+    }
+    boolean isNew = saved.equals(LogPoint.NONE) || saved.equals(Restoration.POINT);
+    if (reached > end.index() || (starts.isEmpty() && !isNew)) {
+      throw new IOException(
+          ("its files %s* are damaged or missing after entry %d, so acknowledged writes may be"
+                  + " lost, and there is no other copy. Go on without them by `nearwatch recover"
+                  + " --drop-damaged-entries`, or restore a backup")
+              .formatted(EntryFiles.PREFIX, end.index()));
+    }
+    var _ = files.begin(end.index() + 1);
+    return new Tail(entries, end, /* isOrdered= */ false);
   }
 
   private void replay(Tail tail) {
     unapplied.addAll(tail.entries());
     last = tail.end();
-    isOpen = true;
+    afterReplay = tail.isOrdered() ? this::recover : this::lead;
     advance();
+  }
+
+  private void lead() {
+    term = last.term() + 1;
+    firstOfTerm = last.index() + 1;
+    replica.leadershipChanged();
+  }
+
+  /** The order stays until the leap is durable, so a crash at any step only repeats them all. */
+  private void recover() {
+    replica.reach(
+        last.index(),
+        _ -> {
+          Kept leap = new Kept(new LogPoint(last.term() + 1, last.index() + 1), replica.leapEntry());
+          loop.offload(
+              () -> {
+                files.startOver(leap.point().index());
+                files.append(List.of(leap));
+                disk.delete(ORDER);
+                disk.syncNames();
+                return new Tail(List.of(leap), leap.point(), /* isOrdered= */ false);
+              },
+              this::replay,
+              SoleConsensus::stop);
+        });
   }
 
   @Override
@@ -138,10 +176,10 @@ public final class SoleConsensus implements Consensus {
       }
       appliedIndex = unapplied.removeFirst().point().index();
     }
-    if (isOpen && term == 0) {
-      term = last.term() + 1;
-      firstOfTerm = last.index() + 1;
-      replica.leadershipChanged();
+    Runnable next = afterReplay;
+    afterReplay = null;
+    if (next != null) {
+      next.run();
     }
   }
 
@@ -158,7 +196,7 @@ public final class SoleConsensus implements Consensus {
   }
 
   private void write() {
-    if (isBusy || !isOpen) {
+    if (isBusy || term == 0) {
       return;
     }
     while (!unwritten.isEmpty() && unwritten.getFirst().point().index() <= releasedIndex) {

@@ -110,8 +110,8 @@ class SoleConsensusTest {
     String file = log.files().getLast();
     int from = log.disk.readAll(file).length;
     log.append(posts("b", 1));
-    int to = log.disk.readAll(file).length;
     log.append(posts("c", 1));
+    int to = log.disk.readAll(file).length;
     SimDisk sound = log.disk.copy();
 
     for (int at = from; at < to; at++) {
@@ -120,6 +120,38 @@ class SoleConsensusTest {
       assertThatThrownBy(() -> damaged.world.runFor(1000))
           .hasStackTraceContaining("restore a backup");
     }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void anOrderedRecoveryLeapsPastTheLostWritesWhereverItIsCutShort(long seed) throws IOException {
+    var log = new Lone(seed);
+    log.disk.setLosesOutOfOrder(true);
+    log.world.runFor(11_000);
+    log.append(posts("kept", 2));
+    String file = log.files().getLast();
+    int at = log.disk.readAll(file).length;
+    Map<Long, byte[]> kept = Map.copyOf(log.acknowledged);
+    log.append(posts("lost", 2));
+    log.append(posts("behind the damage", 2));
+    log.machine.kill();
+    log.disk.flipBit(file, at + 20, 0);
+    SoleConsensus.orderRecovery(log.disk);
+    var after = new Lone(seed, log.disk.copy());
+    after.disk.setLosesOutOfOrder(true);
+    after.disk.crashAfter((int) seed, after.machine::cutPower);
+    after.world.runFor(300);
+    after.disk.crashAfter(0, null);
+
+    after.restart();
+    after.append(posts("new", 2));
+
+    assertThat(after.acknowledged.keySet()).allMatch(position -> position > 1L << 40);
+    after.acknowledged.putAll(kept);
+    long end = after.node.position();
+    after.restart();
+    assertThat(after.node.position()).isEqualTo(end);
+    after.assertHasAll();
   }
 
   @Test

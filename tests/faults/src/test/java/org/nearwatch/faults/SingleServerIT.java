@@ -85,6 +85,38 @@ class SingleServerIT {
   }
 
   @Test
+  void damageToItsLastWritesStopsItUntilTheyAreGivenUp() throws Exception {
+    Path dir = Programs.freshFolder("single-damaged");
+    Path earlier = Programs.freshFolder("single-earlier").resolve("log-1");
+    var ledger = new Ledger();
+    try (var server = Cluster.single(dir, "")) {
+      ledger.write(server, new Phrases("first").subscribes(50));
+      ledger.write(server, new Phrases("first").trades(200));
+    }
+    run("cp", "-a", dir.resolve("log-1"), earlier);
+    String lost;
+    try (var server = Cluster.single(dir, "")) {
+      lost = new Ledger().write(server, new Phrases("lost").subscribes(1)).getFirst().id();
+    }
+    // As if no checkpoint had come since, and the entries of the second run could not be read.
+    run("sh", "-c", "cp \"$0\"/files/synced-* \"$1\"/files", dir.resolve("log-1"), earlier);
+    run("rm", "-r", dir.resolve("log-1"));
+    run("mv", earlier, dir);
+
+    Path output = dir.resolve("refused.log");
+    var refused = nearwatch(List.of("up", "--single", "--dir=.")).redirectOutput(output.toFile());
+    assertThat(refused.directory(dir.toFile()).start().waitFor()).isEqualTo(70);
+    assertThat(output).content().contains("--drop-damaged-entries");
+    String order = "recover --cluster=description.json --name=log-1 --dir=log-1";
+    run(nearwatch(List.of((order + " --drop-damaged-entries").split(" "))).directory(dir.toFile()));
+
+    try (var server = Cluster.single(dir, "")) {
+      assertThat(server.answer("GET", "/v1/subscriptions/" + lost, "").statusCode()).isEqualTo(410);
+      BackupWithStoreIT.assertGoesOn(server, ledger, new Phrases("second"));
+    }
+  }
+
+  @Test
   void aSecondServerLeavesTheFirstAlone() throws Exception {
     Path dir = Programs.freshFolder("single-twice");
     try (var server = Cluster.single(dir, "")) {
