@@ -110,7 +110,12 @@ public final class RecoverCommand implements Callable<Integer> {
         FolderOwner.claim(dir, name);
         SoleConsensus.orderRecovery(disk);
       }
-      command.commandLine().getOut().println("Start it as usual. It goes on from the last entry that it can read, and positions leap.");
+      command
+          .commandLine()
+          .getOut()
+          .println(
+              "Start it as usual. It goes on from the last entry that it can read, and positions"
+                  + " leap.");
       return 0;
     }
     // The runtime takes the folder's lock, which a running node holds. It runs no logic here.

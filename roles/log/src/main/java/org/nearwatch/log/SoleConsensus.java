@@ -134,7 +134,8 @@ public final class SoleConsensus implements Consensus {
     replica.reach(
         last.index(),
         _ -> {
-          Kept leap = new Kept(new LogPoint(last.term() + 1, last.index() + 1), replica.leapEntry());
+          Kept leap =
+              new Kept(new LogPoint(last.term() + 1, last.index() + 1), replica.leapEntry());
           loop.offload(
               () -> {
                 files.startOver(leap.point().index());
