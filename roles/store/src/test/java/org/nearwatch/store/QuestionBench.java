@@ -157,11 +157,11 @@ public final class QuestionBench {
   }
 
   /** A third have a filter, which three posts in ten pass. */
-  private static int mostPrice(int number) {
+  static int mostPrice(int number) {
     return number % 3 == 0 ? 300 : 1000;
   }
 
-  private static Question question(GeneratedSubscription made, int mostPrice) {
+  static Question question(GeneratedSubscription made, int mostPrice) {
     Where where = new Where();
     if (mostPrice < 1000) {
       where.between("price", null, new Value("" + mostPrice));
