@@ -105,7 +105,9 @@ final class Questions {
       } else if (done) {
         inquiry.past().write(shards.getFirst(), answers);
       }
-      matches.forEach(match -> unsweptOf(match.shard()).add(match));
+      if (done) {
+ inquiry.forEachMatch((match, expiry) -> unsweptOf(match.shard()).add(match, expiry));
+}
       left.removeFirst();
       answered++;
       inquiry = null;

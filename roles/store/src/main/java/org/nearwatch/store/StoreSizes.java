@@ -12,7 +12,7 @@ public record StoreSizes(long tailBytes, long largestSegmentBytes, long keepRemo
   private static final long KEEP_REMOVED_MILLIS = 60_000;
 
   /** A larger tail makes fewer segments, but a search reads all of a term's docs in it. */
-  private static final long LARGEST_TAIL_BYTES = 24 << 20;
+  private static final long LARGEST_TAIL_BYTES = 96 << 20;
 
   /** A copy stops reading the feed while so many tails wait for the disk. */
   static final int WAITING_TAILS = 3;

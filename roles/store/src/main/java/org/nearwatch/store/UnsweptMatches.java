@@ -14,23 +14,26 @@ final class UnsweptMatches {
   private static final long NONE = Long.MIN_VALUE;
 
   private final LongList unread = new LongArrayList();
+  private final LongList firstExpiries = new LongArrayList();
 
   /** The latest expiry that the answer waits for. */
   private long awaitedMillis = NONE;
 
-  void add(StoredMatch match) {
+  void add(StoredMatch match, long firstExpiryMillis) {
     unread.add(match.position());
+    firstExpiries.add(firstExpiryMillis);
   }
 
-  /** The matches are read only if the copy has any post that expired by {@code overdueMillis}. */
+  /** The matches are looked at only if the copy has any post that expired by {@code overdueMillis}. */
   void review(Contents contents, long overdueMillis) throws IOException {
     if (!unread.isEmpty() && hasExpired(contents, overdueMillis)) {
-      for (long position : unread) {
-        long expiry = contents.expiryOf(position);
+      for (int i = 0; i < unread.size(); i++) {
+        long expiry = expiryOf(contents, i);
         awaitedMillis = expiry <= overdueMillis ? Math.max(awaitedMillis, expiry) : awaitedMillis;
       }
     }
     unread.clear();
+    firstExpiries.clear();
     if (areAny() && !hasExpired(contents, Math.min(awaitedMillis, overdueMillis))) {
       awaitedMillis = NONE;
     }
@@ -38,12 +41,16 @@ final class UnsweptMatches {
 
   /** Whether any had expired by then, swept since or not. No sweep takes a post out of the past. */
   boolean hadAnyExpired(Contents contents, long overdueMillis) throws IOException {
-    for (long position : unread) {
-      if (contents.expiryOf(position) <= overdueMillis) {
+    for (int i = 0; i < unread.size(); i++) {
+      if (expiryOf(contents, i) <= overdueMillis) {
         return true;
       }
     }
     return false;
+  }
+
+  private long expiryOf(Contents contents, int match) throws IOException {
+    return contents.expiryOf(unread.getLong(match), firstExpiries.getLong(match));
   }
 
   /** As of the last review. */

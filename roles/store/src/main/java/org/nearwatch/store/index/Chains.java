@@ -1,5 +1,7 @@
 package org.nearwatch.store.index;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMaps;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -7,22 +9,23 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
 /**
- * A growing list of docs for each of many keys, all in one array, so that the collector has nothing
- * to follow.
+ * A growing list of docs for each of many keys, in two arrays, so that the collector has nothing to
+ * follow and a key costs one miss of the processor's cache.
  *
  * <pre>
- *   a list:  size  where its docs are  the last of them
+ *   a slot of the hash table:  key  size, or 0 if it is empty  where its docs are  the last of them
  * </pre>
  *
- * <p>Its docs lie in a row, which moves to one of twice the length when it is full.
+ * <p>A key's docs lie in a row, which moves to one of twice the length when it is full.
  */
 final class Chains {
-  private static final int ROW = 1;
-  private static final int LAST = 2;
-  private static final int HEAD = 3;
+  private static final int SIZE = 1;
+  private static final int ROW = 2;
+  private static final int LAST = 3;
+  private static final int SLOT = 4;
 
   /** In a table that has just doubled. */
-  private static final int KEY_BYTES = 22;
+  private static final int KEY_BYTES = 43;
 
   /** The docs that a key had when this was made. It needs no lock against later ones. */
   static final class Cursor {
@@ -57,31 +60,69 @@ final class Chains {
     }
   }
 
-  /** A key that is missing leads to cell 0, a list that stays empty. */
-  private final Int2IntOpenHashMap lists = new Int2IntOpenHashMap();
+  private int[] slots = new int[2 * SLOT];
+  private int keys;
+  private int[] cells = {};
+  private int used;
 
-  private int[] cells = new int[HEAD];
-  private int used = HEAD;
+  /** Keeps the reads that only warm the cache from being left out. */
+  @SuppressWarnings("unused")
+  private int warmth;
+
+  /** Adds a doc under several keys, whose misses of the processor's cache overlap. */
+  void addAll(IntArrayList some, int doc) {
+    int sum = 0;
+    for (int i = 0; i < some.size(); i++) {
+      sum += slots[home(some.getInt(i))];
+    }
+    warmth = sum;
+    for (int i = 0; i < some.size(); i++) {
+      add(some.getInt(i), doc);
+    }
+  }
 
   /** Docs come in order, and one may come again. */
   void add(int key, int doc) {
-    int list = lists.get(key);
-    if (list == 0) {
-      list = take(HEAD);
-      lists.put(key, list);
-    }
-    int size = cells[list];
-    if (size > 0 && cells[list + LAST] == doc) {
+    int slot = slotOf(key);
+    int size = slots[slot + SIZE];
+    if (size > 0 && slots[slot + LAST] == doc) {
       return;
     }
     if ((size & (size - 1)) == 0) {
       int row = take(Math.max(1, 2 * size));
-      System.arraycopy(cells, cells[list + ROW], cells, row, size);
-      cells[list + ROW] = row;
+      System.arraycopy(cells, slots[slot + ROW], cells, row, size);
+      slots[slot + ROW] = row;
     }
-    cells[cells[list + ROW] + size] = doc;
-    cells[list + LAST] = doc;
-    cells[list]++;
+    cells[slots[slot + ROW] + size] = doc;
+    slots[slot] = key;
+    slots[slot + SIZE]++;
+    slots[slot + LAST] = doc;
+    if (size == 0 && ++keys > slots.length / SLOT * 3 / 4) {
+      grow();
+    }
+  }
+
+  private int home(int key) {
+    return SLOT * (int) (Integer.toUnsignedLong(HashCommon.mix(key)) * (slots.length / SLOT) >>> 32);
+  }
+
+  /** Its own, or else an empty one. */
+  private int slotOf(int key) {
+    int slot = home(key);
+    while (slots[slot + SIZE] > 0 && slots[slot] != key) {
+      slot = (slot + SLOT) & (slots.length - 1);
+    }
+    return slot;
+  }
+
+  private void grow() {
+    int[] old = slots;
+    slots = new int[2 * old.length];
+    for (int slot = 0; slot < old.length; slot += SLOT) {
+      if (old[slot + SIZE] > 0) {
+        System.arraycopy(old, slot, slots, slotOf(old[slot]), SLOT);
+      }
+    }
   }
 
   private int take(int count) {
@@ -93,47 +134,58 @@ final class Chains {
   }
 
   void clear() {
-    lists.clear();
-    Arrays.fill(cells, 0, used, 0);
-    used = HEAD;
+    Arrays.fill(slots, 0);
+    keys = 0;
+    used = 0;
   }
 
   int size(int key) {
-    return cells[lists.get(key)];
+    return slots[slotOf(key) + SIZE];
   }
 
   Cursor of(int key) {
-    return at(lists.get(key));
-  }
-
-  private Cursor at(int list) {
-    return new Cursor(cells, cells[list], cells[list + ROW]);
+    int slot = slotOf(key);
+    return new Cursor(cells, slots[slot + SIZE], slots[slot + ROW]);
   }
 
   Sorted all() {
-    long[] heads = new long[lists.size()];
-    int count = 0;
-    for (Int2IntMap.Entry each : Int2IntMaps.fastIterable(lists)) {
-      heads[count++] = (long) each.getIntKey() << Integer.SIZE | each.getIntValue();
+    long[] sorted = new long[keys];
+    int[] heads = new int[keys];
+    for (int slot = 0, count = 0; slot < slots.length; slot += SLOT) {
+      if (slots[slot + SIZE] > 0) {
+        sorted[count] = (long) slots[slot] << Integer.SIZE;
+        heads[count++] = slot;
+      }
     }
-    LongArrays.radixSort(heads);
+    Radix.sort(sorted, heads);
+    // In a pass of its own, so that the misses overlap.
+    int[] sizes = new int[keys];
+    for (int i = 0; i < keys; i++) {
+      sizes[i] = slots[heads[i] + SIZE];
+      heads[i] = slots[heads[i] + (sizes[i] == 1 ? LAST : ROW)];
+    }
     return new Sorted() {
+      private int list;
       private int passed;
-      private Cursor docs = at(0);
 
       @Override
       boolean next() {
-        if (!docs.hasNext() && passed < heads.length) {
-          key = heads[passed] >> Integer.SIZE;
-          docs = at((int) heads[passed++]);
+        if (list < keys && passed == sizes[list]) {
+          list++;
+          passed = 0;
         }
-        return docs.hasNext() && take(key, docs.next());
+        if (list == keys) {
+          return false;
+        }
+        int next = sizes[list] == 1 ? heads[list] : cells[heads[list] + passed];
+        passed++;
+        return take(sorted[list] >> Integer.SIZE, next);
       }
     };
   }
 
   /** The heap that it takes. */
   long bytes() {
-    return 3L * Integer.BYTES / 2 * (used - HEAD) + (long) KEY_BYTES * lists.size();
+    return 3L * Integer.BYTES / 2 * used + (long) KEY_BYTES * keys;
   }
 }

@@ -1,5 +1,6 @@
 package org.nearwatch.store.index;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -36,18 +37,6 @@ import org.nearwatch.storage.Stored;
  * loop. A method that reads may throw, and has then changed nothing.
  */
 public final class Contents {
-  /**
-   * A merge makes each doc's segment this many times larger, so a doc is rewritten only a few
-   * times.
-   */
-  private static final int GROWTH = 4;
-
-  /** Enough for one that comes near the largest size, since a search pays for each segment. */
-  private static final double LAST_GROWTH = 1.7;
-
-  /** A segment is rewritten alone once no more than this share of its docs is left. */
-  private static final double WORTH_KEEPING = 0.75;
-
   /** Hears of each subscribe that comes or goes. */
   public interface SubscribeWatcher {
     default void added(long position, byte[] subscribe) {}
@@ -65,6 +54,7 @@ public final class Contents {
   private final RecentRemoves removes = new RecentRemoves();
   private Tail.Buffers spare = new Tail.Buffers();
   private Tail tail = newTail();
+  private long[] lacks = {};
   private long posts;
   private long subscribes;
   private long digest;
@@ -194,11 +184,26 @@ public final class Contents {
     }
   }
 
+  /** No branch waits for a filter, so the misses of the processor's cache overlap. */
+  private List<Run> runsThatMayHave(long idHash) {
+    lacks = LongArrays.grow(lacks, runs.size(), 0);
+    for (int i = 0; i < runs.size(); i++) {
+      lacks[i] = runs.get(i) instanceof IndexSegment segment ? segment.lacksOfId(idHash) : 0;
+    }
+    List<Run> some = new ArrayList<>(2);
+    for (int i = 0; i < runs.size(); i++) {
+      if (lacks[i] == 0) {
+        some.add(runs.get(i));
+      }
+    }
+    return some;
+  }
+
   /** Those that are live. */
   private List<Doc> postsWithHashOf(byte[] id) throws IOException {
     long hash = Key.hash(id);
     List<Doc> found = new ArrayList<>();
-    for (Run run : runs) {
+    for (Run run : runsThatMayHave(hash)) {
       run.visit(
           Key.ID,
           hash,
@@ -380,6 +385,11 @@ public final class Contents {
     return post == null
         ? PostFacts.NEVER
         : PostFacts.expiresAtMillis(renewals.applyTo(new Stored(position, post)).record(), 0);
+  }
+
+  /** The same for one whose record's expiry is known. It is not read unless it was renewed. */
+  public long expiryOf(long position, long firstMillis) throws IOException {
+    return renewals.of(position) == null ? firstMillis : expiryOf(position);
   }
 
   /** The live posts that have an id, oldest first, with their expiries as renewed. */
@@ -638,38 +648,7 @@ public final class Contents {
 
   /** The same where some segments have scars. Those are only ever rewritten alone. */
   public @Nullable Rewrite dueMerge(long largestBytes, LongPredicate isOld, List<Scar> scars) {
-    int level = formatLevel.getAsInt();
-    List<IndexSegment> segments = segments(runs);
-    double[] weights = new double[segments.size()];
-    for (int i = 0; i < weights.length; i++) {
-      IndexSegment segment = segments.get(i);
-      Scar scar =
-          scars.stream().filter(each -> each.file().equals(segment.file)).findAny().orElse(null);
-      double share = 1 - (double) segment.states.gone() / segment.size();
-      boolean isDue =
-          share <= WORTH_KEEPING
-              || (share < 1 && isOld.test(segment.writtenAtMillis))
-              || (level >= PostDigests.LEVEL && !segment.hasDigests())
-              || (scar != null && (scar.reachesIndex() || segment.canSettleADoubt()));
-      if (isDue && (scar == null || scar.allowsRewrite(level))) {
-        return new Rewrite(runs.subList(i, i + 1), level, scar);
-      }
-      weights[i] = scar == null ? share * segment.file.length() : Double.POSITIVE_INFINITY;
-    }
-    for (int from = 0; from < weights.length; from++) {
-      int end = from;
-      double sum = 0;
-      double heaviest = 0;
-      for (int i = from; i < weights.length && sum + weights[i] <= largestBytes; i++) {
-        sum += weights[i];
-        heaviest = Math.max(heaviest, weights[i]);
-        end = sum >= (2 * sum > largestBytes ? LAST_GROWTH : GROWTH) * heaviest ? i + 1 : end;
-      }
-      if (end > from) {
-        return rewriteOf(runs.subList(from, end));
-      }
-    }
-    return null;
+    return new MergePolicy(segments(runs), formatLevel.getAsInt(), scars).due(largestBytes, isOld);
   }
 
   /**

@@ -17,7 +17,12 @@ record IdFilter(long[] cells) {
   }
 
   boolean mayHave(long key) {
-    return (~cells[cell(key)] & bits(key)) == 0;
+    return lacks(key) == 0;
+  }
+
+  /** Those of a key's bits that it does not have. */
+  long lacks(long key) {
+    return ~cells[cell(key)] & bits(key);
   }
 
   private int cell(long key) {

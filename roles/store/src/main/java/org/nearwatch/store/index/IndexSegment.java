@@ -80,6 +80,7 @@ final class IndexSegment extends Run {
 
   private final KeyTable[] tables = new KeyTable[Key.ALL.size()];
   private final IdFilter ids;
+  private final boolean doubtsIds;
   private final BitSet subscribes;
   private final BitSet renewals;
 
@@ -95,6 +96,9 @@ final class IndexSegment extends Run {
    * docs.
    */
   private int expiriesPassed;
+
+  /** No later entry of that table has a smaller key. */
+  private long nextExpiry = Long.MIN_VALUE;
 
   private IndexSegment(SegmentFile file, DiskFile handle) throws IOException {
     this.file = file;
@@ -124,6 +128,7 @@ final class IndexSegment extends Run {
     lastExpiry = footer.hasMore() ? footer.i64() : 0;
     words = footer.hasMore() ? plain.asTrees(footer) : plain;
     doubts = footer.hasMore() ? IndexDoubts.read(footer) : new IndexDoubts();
+    doubtsIds = !doubts.of(Key.ID).docs().isEmpty();
     states = States.allLive(size);
   }
 
@@ -153,6 +158,11 @@ final class IndexSegment extends Run {
       }
       return PostDigests.haveId(known, id);
     }
+  }
+
+  /** Zero unless it is sure to have no post with an id's hash. */
+  long lacksOfId(long hash) {
+    return doubtsIds ? 0 : ids.lacks(hash);
   }
 
   KeyTable table(Key key) {
@@ -305,7 +315,7 @@ final class IndexSegment extends Run {
     if (key == Key.ID ? least == Key.ALERTING : key != Key.EXPIRY) {
       requireAllSubscribes(key, least, most);
     }
-    if (key == Key.ID && !ids.mayHave(least)) {
+    if ((key == Key.ID && !ids.mayHave(least)) || (key == Key.EXPIRY && most < nextExpiry)) {
       return;
     }
     KeyTable table = tables[key.ordinal()];
@@ -313,6 +323,9 @@ final class IndexSegment extends Run {
         && expiriesPassed < table.size()
         && !states.mayExpire(table.value(in, expiriesPassed))) {
       expiriesPassed++;
+    }
+    if (key == Key.EXPIRY) {
+      nextExpiry = expiriesPassed < table.size() ? table.key(in, expiriesPassed) : Key.NONE;
     }
     int low = Math.max(table.first(in, least), key == Key.EXPIRY ? expiriesPassed : 0);
     for (int high = after > 0 ? table.size() : low; low < high; ) {

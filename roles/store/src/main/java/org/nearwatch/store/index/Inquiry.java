@@ -1,5 +1,6 @@
 package org.nearwatch.store.index;
 
+import java.util.function.ObjLongConsumer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -116,6 +117,11 @@ public final class Inquiry {
   /** The answer to a question about the past. */
   public PastAnswer past() {
     return search.past();
+  }
+
+  /** Gives each match, and when it expires unless it has been renewed. */
+  public void forEachMatch(ObjLongConsumer<StoredMatch> withFirstExpiry) {
+    search.forEachMatch(withFirstExpiry);
   }
 
   /** Nearest first. */

@@ -1,5 +1,8 @@
 package org.nearwatch.store.index;
 
+import java.util.function.ObjLongConsumer;
+import java.util.TreeMap;
+import java.util.NavigableMap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -45,7 +48,10 @@ final class NearestSearch {
   private final List<AttributeCodes.Condition> conditions;
 
   private final SoughtWords words;
-  private final NavigableSet<StoredMatch> found = new TreeSet<>();
+
+  /** With the expiry that each one's record has. */
+  private final NavigableMap<StoredMatch, Long> found = new TreeMap<>();
+
   private final List<PastAnswer.Removed> removed = new ArrayList<>(0);
   private final @Nullable Span span;
   private Reach reach;
@@ -90,7 +96,11 @@ final class NearestSearch {
   }
 
   List<StoredMatch> matches() {
-    return List.copyOf(found);
+    return List.copyOf(found.keySet());
+  }
+
+  void forEachMatch(ObjLongConsumer<StoredMatch> withFirstExpiry) {
+    found.forEach(withFirstExpiry::accept);
   }
 
   /** Once it is done, for a search with a span. */
@@ -156,7 +166,7 @@ final class NearestSearch {
     return position > question.after()
         && reach.includes(rank, position)
         && (span == null
-            || (position <= span.to() && (isLive || of.removes().of(position) > span.from())));
+            || (position <= span.to() && (isLive || of.removes().of(position, span.from()) > 0)));
   }
 
   double rank(double[] vectors, int at) {
@@ -188,7 +198,7 @@ final class NearestSearch {
             Records.lonE7(post, 0),
             of.shard(),
             question.withAttributes() ? StoredMatch.attributesOf(post) : null);
-    long removedAt = span == null || isLive ? Long.MAX_VALUE : of.removes().of(position);
+    long removedAt = span == null || isLive ? Long.MAX_VALUE : of.removes().of(position, span.from());
     if (span != null && removedAt <= span.to()) {
       // One that came expired was in no result, and so has pushed nothing out.
       if (!PostFacts.isOverdue(post, 0)) {
@@ -196,12 +206,12 @@ final class NearestSearch {
       }
       return;
     }
-    found.add(match);
+    found.put(match, PostFacts.expiresAtMillis(post, 0));
     if (found.size() > question.count()) {
-      found.removeLast();
+      found.pollLastEntry();
     }
     if (found.size() == question.count()) {
-      reach = new Reach(found.last().rank(), found.last().position());
+      reach = new Reach(found.lastKey().rank(), found.lastKey().position());
     }
   }
 

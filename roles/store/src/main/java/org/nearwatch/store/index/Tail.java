@@ -26,6 +26,12 @@ final class Tail extends Run {
   /** A search looks so often whether it is tired. */
   private static final int SKIPS = 1024;
 
+  /** The docs are in stretches of two to this power, which a sweep passes over whole. */
+  private static final int STRETCH_BITS = 6;
+
+  /** A pass fetches so many records at once, so that the misses of the processor's cache overlap. */
+  private static final int BATCH = 32;
+
   /** They serve one tail after another, since the collector would copy new ones several times. */
   static final class Buffers {
     private final WireWriter records = new WireWriter();
@@ -50,7 +56,10 @@ final class Tail extends Run {
   private final Consumer<Buffers> reuse;
   private int size;
   private long lastPosition;
-  private long firstExpiry = Key.NONE;
+  private final IntArrayList terms = new IntArrayList();
+
+  /** For each stretch, a time before which none of its live docs expires. */
+  private final LongArrayList firstExpiries = new LongArrayList();
 
   /** {@code reuse} may be given the emptied buffers at the last {@link #close}. */
   Tail(Buffers empty, Consumer<Buffers> reuse) {
@@ -68,17 +77,26 @@ final class Tail extends Run {
     }
     own.records.raw(record, 0, record.length);
     own.offsets.add(own.records.size());
-    Key.ALL.forEach(key -> keys(key).add(key.of(position, record)));
+    for (Key key : Key.ALL) {
+      keys(key).add(key.of(position, record));
+    }
     if (Records.kind(record, 0) == Records.POST) {
       Sphere.unitVector(Records.latE7(record, 0), Records.lonE7(record, 0), own.vectors, 3 * doc);
       own.cells[doc] = CoarseCells.of(own.vectors, 3 * doc);
-      IndexTerms.ofPost(record, term -> own.postings.add(term, doc));
+      terms.clear();
+      IndexTerms.ofPost(record, terms::add);
+      own.postings.addAll(terms, doc);
       own.posts.add(0, doc);
     }
     if (Records.kind(record, 0) != Records.SUBSCRIBE) {
       own.ids.add(Long.hashCode(keys(Key.ID).getLong(doc)), doc);
     }
-    firstExpiry = Math.min(firstExpiry, keys(Key.EXPIRY).getLong(doc));
+    long expiry = keys(Key.EXPIRY).getLong(doc);
+    if (doc >> STRETCH_BITS == firstExpiries.size()) {
+      firstExpiries.add(expiry);
+    } else if (expiry < firstExpiries.topLong()) {
+      firstExpiries.set(doc >> STRETCH_BITS, expiry);
+    }
     hasRenewals |= kindOf(record, 0) == Records.NOTE;
   }
 
@@ -143,9 +161,6 @@ final class Tail extends Run {
 
   @Override
   void visit(Key key, long least, long after, long most, Visitor visitor) throws IOException {
-    if (key == Key.EXPIRY && most < firstExpiry) {
-      return;
-    }
     long[] values = keys(key).elements();
     if (key == Key.ID && least != Key.ALERTING) {
       for (Chains.Cursor docs = own.ids.of(Long.hashCode(least)); docs.hasNext(); ) {
@@ -157,15 +172,23 @@ final class Tail extends Run {
       return;
     }
     IntArrayList docs = new IntArrayList();
-    for (int doc = 0, size = size(); doc < size; doc++) {
-      long value = values[doc];
-      if (value >= least
-          && value <= most
-          && value != Key.NONE
-          && states.isLive(doc)
-          && (value > least || position(doc) > after)) {
-        docs.add(doc);
+    long[] firsts = firstExpiries.elements();
+    for (int stretch = 0; stretch < firstExpiries.size(); stretch++) {
+      if (key == Key.EXPIRY && most < firsts[stretch]) {
+        continue;
       }
+      long first = Key.NONE;
+      int end = Math.min(size, (stretch + 1) << STRETCH_BITS);
+      for (int doc = stretch << STRETCH_BITS; doc < end; doc++) {
+        long value = values[doc];
+        if (value != Key.NONE && (key == Key.EXPIRY ? states.mayExpire(doc) : states.isLive(doc))) {
+          first = Math.min(first, value);
+          if (value >= least && value <= most && (value > least || position(doc) > after)) {
+            docs.add(doc);
+          }
+        }
+      }
+      firsts[stretch] = key == Key.EXPIRY ? first : firsts[stretch];
     }
     docs.sort((a, b) -> values[a] == values[b] ? a - b : Long.compare(values[a], values[b]));
     for (int i = 0; i < docs.size(); i++) {
@@ -249,15 +272,12 @@ final class Tail extends Run {
     return new Pass() {
       @Override
       public Docs docs() {
-        long[] places = new long[size];
-        Arrays.setAll(places, doc -> Docs.placeOf(own.records.array(), own.offsets.getInt(doc)));
-        return inOrderOf(places, _ -> true);
+        return byPlace();
       }
 
       @Override
       public Sorted table(Key key) {
-        long[] values = keys(key).elements();
-        return inOrderOf(values, doc -> values[doc] != Key.NONE);
+        return byKey(keys(key).elements());
       }
 
       @Override
@@ -267,22 +287,56 @@ final class Tail extends Run {
     };
   }
 
-  private Docs inOrderOf(long[] values, IntPredicate wanted) {
-    int[] order = IntStream.range(0, size()).filter(wanted).toArray();
-    long[] positions = keys(Key.POSITION).elements();
-    LongArrays.radixSortIndirect(order, values, positions, 0, order.length, /* stable= */ false);
-    return new Docs() {
+  private Sorted byKey(long[] values) {
+    int[] order = IntStream.range(0, size).filter(doc -> values[doc] != Key.NONE).toArray();
+    long[] sorted = new long[order.length];
+    Arrays.setAll(sorted, i -> values[order[i]]);
+    Radix.sort(sorted, order);
+    return new Sorted() {
       private int passed;
 
       @Override
       boolean next() {
-        if (passed == order.length) {
+        return passed < order.length && take(sorted[passed], order[passed++]);
+      }
+    };
+  }
+
+  private Docs byPlace() {
+    byte[] records = own.records.array();
+    int[] offsets = own.offsets.elements();
+    long[] positions = keys(Key.POSITION).elements();
+    int[] order = IntStream.range(0, size).toArray();
+    long[] places = new long[size];
+    Arrays.setAll(places, doc -> Docs.placeOf(records, offsets[doc]));
+    Radix.sort(places, order);
+    return new Docs() {
+      private int passed;
+
+      /** Keeps the reads that only warm the cache from being left out. */
+      @SuppressWarnings("unused")
+      private long warmth;
+
+      @Override
+      boolean next() {
+        if (passed == size) {
           return false;
+        } else if (passed % BATCH == 0) {
+          warm();
         }
-        int next = order[passed++];
-        position = positions[next];
-        record = record(next);
-        return take(values[next], next);
+        position = positions[order[passed]];
+        record = record(records, offsets, order[passed]);
+        return take(places[passed], order[passed++]);
+      }
+
+      private void warm() {
+        long sum = 0;
+        for (int i = passed; i < Math.min(size, passed + BATCH); i++) {
+          int from = offsets[order[i]];
+          int last = offsets[order[i] + 1] - 1;
+          sum += positions[order[i]] + records[from] + records[(from + last) >>> 1] + records[last];
+        }
+        warmth = sum;
       }
     };
   }
