@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import org.nearwatch.core.io.ReadAhead;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
@@ -218,6 +219,16 @@ public final class FolderDisk implements Disk, Closeable {
       return whole != null
           && whole.asSlice(offset, length).isLoaded()
           && readChecked(offset, into, length, isSound);
+    }
+
+    @Override
+    public ReadAhead readAhead() {
+      return new MappedReadAhead();
+    }
+
+    /** Null before the first checked read. */
+    @Nullable MemorySegment mapped() {
+      return mapped;
     }
 
     @SuppressWarnings("MustBeClosedChecker") // With the file.

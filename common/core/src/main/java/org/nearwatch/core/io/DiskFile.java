@@ -36,6 +36,11 @@ public interface DiskFile extends Closeable {
     return false;
   }
 
+  /** A new one, for this file and the others of its disk. */
+  default ReadAhead readAhead() {
+    return ReadAhead.NONE;
+  }
+
   void truncate(long size) throws IOException;
 
   /**

@@ -1,5 +1,6 @@
 package org.nearwatch.store.index;
 
+import org.nearwatch.core.io.ReadAhead;
 import java.io.EOFException;
 import java.io.IOException;
 import java.util.function.BooleanSupplier;
@@ -62,6 +63,17 @@ final class BlockInput {
   BlockInput at(long offset) {
     at = offset;
     return this;
+  }
+
+  /** Asks for the blocks that some bytes lie in. The cursor stays where it is. */
+  void warm(long offset, int length, ReadAhead ahead) {
+    int from = (int) (offset >> SegmentFile.BLOCK_BITS);
+    int last = (int) ((offset + length - 1) >> SegmentFile.BLOCK_BITS);
+    ahead.add(file, (long) from * SegmentFile.STRIDE, segment.storedBytes(from, last + 1 - from));
+  }
+
+  ReadAhead readAhead() {
+    return file.readAhead();
   }
 
   /** Loads the block at the cursor, and gives the cursor's offset in it. */

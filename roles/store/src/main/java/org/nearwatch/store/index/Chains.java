@@ -148,6 +148,12 @@ final class Chains {
     return new Cursor(cells, slots[slot + SIZE], slots[slot + ROW]);
   }
 
+  Cursor[] of(int[] some) {
+    Cursor[] cursors = new Cursor[some.length];
+    Arrays.setAll(cursors, i -> of(some[i]));
+    return cursors;
+  }
+
   Sorted all() {
     long[] sorted = new long[keys];
     int[] heads = new int[keys];

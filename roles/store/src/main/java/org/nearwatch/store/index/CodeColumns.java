@@ -1,5 +1,6 @@
 package org.nearwatch.store.index;
 
+import org.nearwatch.core.io.ReadAhead;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,16 @@ final class CodeColumns {
       all = doc -> earlier.mayPass(doc) && own.mayPass(doc);
     }
     return all;
+  }
+
+  /** Asks for what a sieve will first read of a doc. */
+  void warm(List<Condition> conditions, int doc, BlockInput in, ReadAhead ahead) {
+    for (int i = 0; i < Math.min(2, conditions.size()); i++) {
+      int number = common.indexOf(conditions.get(i).name());
+      if (number >= 0) {
+        in.warm(column(number) + (long) Integer.BYTES * doc, Integer.BYTES, ahead);
+      }
+    }
   }
 
   private @Nullable Sieve sieve(Condition condition, BlockInput in) throws IOException {

@@ -1,5 +1,6 @@
 package org.nearwatch.store.index;
 
+import org.nearwatch.core.io.ReadAhead;
 import java.io.IOException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -41,11 +42,10 @@ final class Fan {
     this.postings = postings;
     this.level = level;
     this.first = first;
-    int most = level == 0 ? TermTree.LEAF : TermTree.FAN;
-    int size = Math.min(most, TermTree.count(postings.size(), level) - first);
+    int size = postings.count(level, first);
     keys = new int[size];
     items = new int[level == 0 ? size : Spots.EDGES * size];
-    byte[] stored = postings.read(level, first, size, from.scratch);
+    byte[] stored = postings.read(level, first, from.scratch);
     if (level == 0) {
       rankPostings(stored, box, at, from.spot, leastAge);
     } else {
@@ -146,15 +146,28 @@ final class Fan {
   /** Takes the nearest box, and gives what is in it. */
   Fan takeBox(Viewpoint from, int leastAge) throws IOException {
     int item = take();
-    int below = (first + item) * (level == 1 ? TermTree.LEAF : TermTree.FAN);
     return new Fan(
         Objects.requireNonNull(postings),
         level - 1,
-        below,
+        firstIn(item),
         items,
         Spots.EDGES * item,
         from,
         leastAge);
+  }
+
+  /** Asks for what is in the nearest box. */
+  void warmBox(ReadAhead ahead) {
+    Objects.requireNonNull(postings).warm(level - 1, firstIn(least & ITEM_MASK), ahead);
+  }
+
+  /** The age and doc of the nearest posting. */
+  int nearestPosting() {
+    return items[least & ITEM_MASK];
+  }
+
+  private int firstIn(int box) {
+    return (first + box) * (level == 1 ? TermTree.LEAF : TermTree.FAN);
   }
 
   private int take() {

@@ -1,5 +1,6 @@
 package org.nearwatch.store.index;
 
+import org.nearwatch.core.io.ReadAhead;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -254,6 +255,11 @@ final class IndexSegment extends Run {
   /** Moves a cursor to a doc's latitude, longitude and position. */
   BlockInput place(BlockInput cursor, int doc) {
     return row(cursor, doc, PLACE);
+  }
+
+  /** Asks for a doc's row, and for where its record ends. */
+  void warmRow(BlockInput cursor, int doc, ReadAhead ahead) {
+    cursor.warm(rows + (long) ROW_BYTES * doc, ROW_BYTES + Integer.BYTES, ahead);
   }
 
   private BlockInput row(BlockInput cursor, int doc, int offset) {

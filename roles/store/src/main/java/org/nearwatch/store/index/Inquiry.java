@@ -111,6 +111,7 @@ public final class Inquiry {
         }
       }
     }
+    walk.begin();
     return new Visit(walked, last, walk);
   }
 

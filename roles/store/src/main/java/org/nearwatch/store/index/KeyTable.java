@@ -1,5 +1,6 @@
 package org.nearwatch.store.index;
 
+import org.nearwatch.core.io.ReadAhead;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import org.nearwatch.core.wire.WireReader;
@@ -17,6 +18,9 @@ import org.nearwatch.core.wire.WireWriter;
 record KeyTable(long start, int size, long[] fences) {
   private static final int ENTRY_BYTES = 12;
   private static final int ENTRIES_A_FENCE = 64;
+
+  /** By so many entries a guess between two fences is off, if the keys are hashes. */
+  private static final int USUAL_MISS = 4;
 
   /** Receives entries. */
   interface Visitor {
@@ -100,11 +104,7 @@ record KeyTable(long start, int size, long[] fences) {
 
   /** The first entry whose key is no less than this, or the size. */
   int first(BlockInput in, long least) throws IOException {
-    if (size == 0) {
-      return 0;
-    }
-    int last = fences.length - 1;
-    int below = Interpolation.first(i -> fences[i], least, 0, last + 1, fence(0), fence(last));
+    int below = fencesBelow(least);
     if (below == 0) {
       return 0;
     }
@@ -114,11 +114,53 @@ record KeyTable(long start, int size, long[] fences) {
         (below - 1) * ENTRIES_A_FENCE + 1,
         Math.min(size, below * ENTRIES_A_FENCE),
         fence(below - 1),
-        below <= last ? fence(below) : 2 * fence(last) - fence(Math.max(0, last - 1)));
+        fence(below));
   }
 
+  /** Asks for the entries among which {@link #first} will most likely end. */
+  void warm(BlockInput in, long least, ReadAhead ahead) {
+    int below = fencesBelow(least);
+    if (below > 0) {
+      int from = (below - 1) * ENTRIES_A_FENCE;
+      double share = (least - fence(below - 1)) / (fence(below) - fence(below - 1));
+      int guess = from + (int) (share * Math.min(size - from, ENTRIES_A_FENCE));
+      long offset = start + (long) ENTRY_BYTES * Math.clamp(guess - USUAL_MISS, from, size - 1);
+      in.warm(offset, ENTRY_BYTES * (2 * USUAL_MISS + 2), ahead);
+    }
+  }
+
+  /** It steps from a guess by ever longer strides, and then halves. */
+  private int fencesBelow(long key) {
+    int last = fences.length - 1;
+    if (size == 0 || key <= fences[0] || key > fences[last]) {
+      return size == 0 || key <= fences[0] ? 0 : fences.length;
+    }
+    double perKey = last / (fence(last) - fence(0));
+    int guess = Math.clamp((long) ((key - fence(0)) * perKey), 0, last);
+    guess = Math.clamp(guess + (long) ((key - fence(guess)) * perKey), 0, last);
+    int low = guess;
+    int high = guess;
+    for (int stride = 1; fences[low] >= key; stride *= 2) {
+      high = low;
+      low = Math.max(0, low - stride);
+    }
+    for (int stride = 1; fences[high] < key; stride *= 2) {
+      low = high;
+      high = Math.min(last, high + stride);
+    }
+    while (high - low > 1) {
+      int middle = (low + high) >>> 1;
+      low = fences[middle] < key ? middle : low;
+      high = fences[middle] < key ? high : middle;
+    }
+    return high;
+  }
+
+  /** One past the last is a guess. */
   private double fence(int number) {
-    return (double) fences[number];
+    return number < fences.length
+ ? (double) fences[number]
+ : 2 * fence(number - 1) - fence(Math.max(0, number - 2));
   }
 
   /** All entries, with their values as the docs. */

@@ -122,6 +122,15 @@ final class NearestSearch {
         : new PastAnswer(matches(), List.of(), PastAnswer.Memory.END);
   }
 
+  SoughtWords words() {
+    return words;
+  }
+
+  /** No post of a greater rank could be among the nearest. */
+  double mostRank() {
+    return reach.rank();
+  }
+
   WordSieve sieve(WordSieve.Frequency ofRun) throws IOException {
     return new WordSieve(words, ofRun);
   }

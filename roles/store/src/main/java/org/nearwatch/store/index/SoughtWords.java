@@ -2,6 +2,7 @@ package org.nearwatch.store.index;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,6 +37,9 @@ final class SoughtWords {
   /** If one word is all that a match needs, and they are few, the terms of which it has one. */
   final int @Nullable [] anyOneOf;
 
+  /** The terms that a search looks up first. */
+  final int[] firstTerms;
+
   private final List<List<SameLetters>> required = new ArrayList<>();
   private final List<SameLetters> forbidden;
   private final Map<String, Integer> places = new HashMap<>();
@@ -56,10 +60,14 @@ final class SoughtWords {
     for (int[] spelling : needsOneWord ? demands.getFirst() : List.<int[]>of()) {
       needsOneWord &= spelling.length == 1;
     }
-    anyOneOf =
-        needsOneWord && terms.size() <= FEW_WORDS
-            ? terms.stream().flatMapToInt(Arrays::stream).toArray()
-            : null;
+    IntSet first = new IntArraySet();
+    for (int word = 0; word < Math.min(FEW_WORDS, terms.size()); word++) {
+      for (int term : terms.get(word)) {
+        first.add(term);
+      }
+    }
+    firstTerms = first.toIntArray();
+    anyOneOf = needsOneWord && terms.size() <= FEW_WORDS ? firstTerms : null;
   }
 
   private void demand(List<String> spellings) {

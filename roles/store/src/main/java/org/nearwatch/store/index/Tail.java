@@ -205,13 +205,12 @@ final class Tail extends Run {
 
   /** For any thread. */
   synchronized Probe search(NearestSearch search, View.Slice slice) throws IOException {
-    WordSieve words = search.sieve(own.postings::size);
+    int[] terms = search.words().anyOneOf;
+    terms = terms == null ? search.sieve(own.postings::size).rarestTerms() : terms;
     Chains.Cursor[] cursors =
-        words.takesAnyDoc()
+        search.words().demands.isEmpty()
             ? new Chains.Cursor[] {own.posts.of(0)}
-            : Arrays.stream(words.rarestTerms())
-                .mapToObj(own.postings::of)
-                .toArray(Chains.Cursor[]::new);
+            : own.postings.of(terms);
     return new Scan(
         search,
         slice,

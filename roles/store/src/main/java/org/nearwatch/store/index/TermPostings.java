@@ -1,5 +1,6 @@
 package org.nearwatch.store.index;
 
+import org.nearwatch.core.io.ReadAhead;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.util.Arrays;
@@ -39,18 +40,33 @@ record TermPostings(KeyTable terms, long start, int docs, int @Nullable [] bound
     private int found;
 
     /** Between two values of the table of terms. */
-    private Postings(BlockInput in, int from, int to) throws IOException {
+    private Postings(BlockInput in, int from, int to) {
       this.in = in;
-      boolean hasBoxes = bounds != null && to - from > TermTree.LEAF;
-      size = hasBoxes ? (int) in.at(start + (long) stride() * from).readLong() : to - from;
+      size = bounds == null ? to - from : TermTree.size(to - from);
       offset = start + (long) stride() * (to - size);
     }
 
-    /** Reads some of the boxes or postings of a level of its tree. */
-    byte[] read(int level, int first, int count, byte[] into) throws IOException {
-      int bytes = level == 0 ? TermTree.POSTING_BYTES : TermTree.BOX_BYTES;
-      in.at(offset - TermTree.depth(size, level) + (long) bytes * first);
-      return in.read(into, bytes * count);
+    /** Reads what one box of the level above has, from the first of that on. */
+    byte[] read(int level, int first, byte[] into) throws IOException {
+      return in.at(offsetOf(level, first)).read(into, bytes(level) * count(level, first));
+    }
+
+    /** Asks for the same. */
+    void warm(int level, int first, ReadAhead ahead) {
+      in.warm(offsetOf(level, first), bytes(level) * count(level, first), ahead);
+    }
+
+    /** How many boxes or postings that is. */
+    int count(int level, int first) {
+      return Math.min(level == 0 ? TermTree.LEAF : TermTree.FAN, TermTree.count(size, level) - first);
+    }
+
+    private long offsetOf(int level, int item) {
+      return offset - TermTree.depth(size, level) + (long) bytes(level) * item;
+    }
+
+    private static int bytes(int level) {
+      return level == 0 ? TermTree.POSTING_BYTES : TermTree.BOX_BYTES;
     }
 
     int size() {

@@ -59,6 +59,27 @@ final class TermTree {
     return boxes * BOX_BYTES;
   }
 
+  /** How many postings a tree has that takes the room of so many. */
+  static int size(int room) {
+    if (room <= LEAF) {
+      return room;
+    }
+    // Boxes take 3 parts in 31. A wrong guess is mended by the boxes that it would have.
+    int size = Math.max(LEAF + 1, (int) (room * 28L / 31));
+    for (int tries = 0; tries < 8; tries++) {
+      int over = room(size) - room;
+      if (over == 0) {
+        return size;
+      }
+      size = Math.max(LEAF + 1, size - over);
+    }
+    throw new IllegalStateException("no tree of postings takes the room of " + room);
+  }
+
+  static int room(int postings) {
+    return postings + (postings > LEAF ? 1 + (int) (depth(postings, top(postings)) / POSTING_BYTES) : 0);
+  }
+
   /** A cell of a box is two to this power wide. */
   static int cellShift(int[] box, int at) {
     int width = (box[at + 1] - box[at]) | (box[at + 3] - box[at + 2]) | (box[at + 5] - box[at + 4]);

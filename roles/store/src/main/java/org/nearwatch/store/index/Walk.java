@@ -1,5 +1,6 @@
 package org.nearwatch.store.index;
 
+import org.nearwatch.core.io.ReadAhead;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -25,10 +26,6 @@ final class Walk implements Run.Probe {
    * takes the tree of all docs instead. It then goes down without a look at the postings, to a box
    * that would have two of them if they were spread evenly, and jumps to those. Where that guess
    * has failed a few times, it counts the postings of each box.
-   *
-   * A lead is what may hold a match, in one number that sorts nearest first:
-   *
-   *   no more than its rank:19  ground:15  kind:3  node, fan, ring or doc:26
    */
 
   private static final int EXPECTED_POSTINGS = 2;
@@ -41,10 +38,6 @@ final class Walk implements Run.Probe {
 
   /** Past so many leads, docs are judged at once, since a crowd of posts may share one place. */
   private static final int MOST_LEADS = 1024;
-
-  private static final int KIND_SHIFT = 26;
-  private static final int GROUND_SHIFT = 29;
-  private static final int RANK_SHIFT = 44;
 
   /** The kinds of lead: a doc by its own rank, a doc by its leaf's, a box, a fan and a ring. */
   private static final int PLACED = 0;
@@ -65,30 +58,54 @@ final class Walk implements Run.Probe {
 
   private final NearestSearch search;
   private final List<Ground> grounds = new ArrayList<>();
-  private final LongHeapPriorityQueue leads = new LongHeapPriorityQueue(64);
+  private final Leads leads = new Leads();
+  private ReadAhead ahead = ReadAhead.NONE;
 
   Walk(NearestSearch search) {
     this.search = search;
   }
 
   /** Takes in a segment, before it begins. */
-  void add(IndexSegment segment, View.Slice slice) throws IOException {
+  void add(IndexSegment segment, View.Slice slice) {
     if (search.wants(search.leastRank(segment.boxes, 1))) {
       grounds.add(new Ground(grounds.size(), segment, slice));
-      grounds.getLast().begin();
+    }
+  }
+
+  /** Each stage is taken in all segments, and asks for what the next will read. */
+  void begin() throws IOException {
+    List<Ground> inFile = new ArrayList<>();
+    for (Ground ground : grounds) {
+      if (ground.begin()) {
+        inFile.add(ground);
+      }
+    }
+    ahead = grounds.isEmpty() ? ahead : grounds.getFirst().in.readAhead();
+    inFile.forEach(Ground::warmTerms);
+    ahead.fetch();
+    for (Ground ground : inFile) {
+      ground.findTracks();
+    }
+    ahead.fetch();
+    for (Ground ground : inFile) {
+      ground.beginTracks();
     }
   }
 
   @Override
   public boolean advance() throws IOException {
-    while (!leads.isEmpty() && search.wants(leastRank(leads.firstLong()))) {
+    while (search.wants(leads.leastRank())) {
       if (!search.mayLookAtAnother()) {
         return false;
       }
-      long lead = leads.dequeueLong();
-      Ground ground = grounds.get(field(lead, GROUND_SHIFT, RANK_SHIFT));
-      int item = field(lead, 0, KIND_SHIFT);
-      switch (field(lead, KIND_SHIFT, GROUND_SHIFT)) {
+      if (leads.isNextCold()) {
+        leads.warm(search.mostRank(), lead -> grounds.get(Leads.ground(lead)).warm(lead));
+        ahead.fetch();
+      }
+      long lead = leads.take();
+      Ground ground = grounds.get(Leads.ground(lead));
+      int item = Leads.item(lead);
+      switch (Leads.kind(lead)) {
         case BOX -> ground.open(item);
         case FAN -> ground.follow(item);
         case RING -> ground.openRing(item);
@@ -97,14 +114,6 @@ final class Walk implements Run.Probe {
       }
     }
     return true;
-  }
-
-  private static int field(long lead, int from, int to) {
-    return (int) (lead >>> from) & ((1 << (to - from)) - 1);
-  }
-
-  private static double leastRank(long lead) {
-    return Float.intBitsToFloat((int) (lead >>> RANK_SHIFT << (RANK_SHIFT - Integer.SIZE)));
   }
 
   /** One segment's part in the search. */
@@ -119,6 +128,9 @@ final class Walk implements Run.Probe {
     private final List<Postings> tracks = new ArrayList<>(4);
 
     private CodeColumns.@Nullable Sieve sieve;
+    private boolean isInFile;
+
+    /** Null if any one of the tracks is all that a match needs, or it is not yet in the file. */
     private @Nullable WordSieve words;
 
     /** A box with room for more docs is taken to have too many postings for a scan. */
@@ -139,17 +151,18 @@ final class Walk implements Run.Probe {
 
     Ground(int number, IndexSegment segment, View.Slice slice) {
       this.slice = slice;
-      this.number = Objects.checkIndex(number, 1 << (RANK_SHIFT - GROUND_SHIFT));
-      Objects.checkIndex(segment.size(), 1 << KIND_SHIFT);
+      this.number = Objects.checkIndex(number, Leads.MOST_GROUNDS);
+      Objects.checkIndex(segment.size(), Leads.MOST_ITEMS);
       this.segment = segment;
       in = segment.cursor();
     }
 
-    void begin() throws IOException {
+    /** Says whether it is to go on in the file. */
+    boolean begin() throws IOException {
       sieve = segment.columns.sieve(search.conditions(), in);
       noteDoubted();
       if (sieve == null) {
-        return;
+        return false;
       }
       if (search.after() >= segment.firstPosition) {
         leastAge = TermTree.age(search.after(), segment.firstPosition, segment.lastPosition());
@@ -157,14 +170,14 @@ final class Walk implements Run.Probe {
       Neighbourhood[] near =
           segment.words.bounds() == null ? null : search.neighbourhoods(segment.neighbourhoods);
       if (near == null) {
-        beginInFile();
-        return;
+        return true;
       }
       neighbourhoods = near;
       mayRepeat = near.length > 1;
       for (int term = 0; term < near.length; term++) {
         noteRing(term, 0);
       }
+      return false;
     }
 
     private void noteRing(int term, int ring) {
@@ -176,38 +189,76 @@ final class Walk implements Run.Probe {
     void openRing(int item) throws IOException {
       int term = item >> RING_BITS;
       int ring = item & ((1 << RING_BITS) - 1);
-      if (words != null) {
+      if (isInFile) {
         return;
       } else if (ring == neighbourhoods[term].rings()) {
         mayRepeat = true;
-        beginInFile();
+        findTracks();
+        ahead.fetch();
+        beginTracks();
       } else {
         add(new Fan(neighbourhoods[term], ring, search.viewpoint, leastAge));
         noteRing(term, ring + 1);
       }
     }
 
-    private void beginInFile() throws IOException {
-      words = search.sieve(each -> postings(each).size());
-      long count = words.takesAnyDoc() ? segment.size() : 0;
-      for (int term : words.rarestTerms()) {
-        Postings postings = postings(term);
+    void warmTerms() {
+      for (int term : search.words().firstTerms) {
+        segment.words.terms().warm(in, term, ahead);
+      }
+    }
+
+    private boolean followsTrees() {
+      return segment.words.bounds() != null && !search.words().demands.isEmpty();
+    }
+
+    void findTracks() throws IOException {
+      isInFile = true;
+      int[] anyOneOf = followsTrees() ? search.words().anyOneOf : null;
+      words = anyOneOf == null ? search.sieve(each -> postings(each).size()) : null;
+      for (int term : anyOneOf == null ? Objects.requireNonNull(words).rarestTerms() : anyOneOf) {
+        Postings postings = anyOneOf == null ? postings(term) : segment.words.of(term, in);
         if (postings.size() > 0) {
           tracks.add(postings);
-          count += postings.size();
+          if (followsTrees()) {
+            postings.warm(TermTree.top(postings.size()), 0, ahead);
+          }
         }
       }
-      int[] bounds = segment.words.bounds();
-      if (bounds != null && !words.takesAnyDoc()) {
+    }
+
+    void beginTracks() throws IOException {
+      if (followsTrees()) {
         mayRepeat |= tracks.size() > 1;
+        int[] bounds = Objects.requireNonNull(segment.words.bounds());
         for (Postings track : tracks) {
           var _ = search.mayLookAtAnother();
           add(Fan.of(track, bounds, search.viewpoint, leastAge));
         }
-      } else if (count > 0) {
+        return;
+      }
+      long count = search.words().demands.isEmpty() ? segment.size() : 0;
+      count += tracks.stream().mapToLong(Postings::size).sum();
+      if (count > 0) {
         guessedSpan =
             Math.max(BoxTree.LEAF_DOCS, (long) EXPECTED_POSTINGS * segment.size() / count);
         note(0, BOX, 1);
+      }
+    }
+
+    /** Asks for what following a lead will read first. */
+    void warm(long lead) {
+      Fan fan = Leads.kind(lead) == FAN ? fans.get(Leads.item(lead)) : null;
+      if (fan == null) {
+        segment.warmRow(in, Leads.item(lead), ahead);
+      } else if (!fan.isLeaf()) {
+        fan.warmBox(ahead);
+      } else {
+        int doc = fan.nearestPosting() & TermTree.DOC_MASK;
+        if (search.wants(segment.states, doc)) {
+          segment.columns.warm(search.conditions(), doc, in, ahead);
+          segment.warmRow(in, doc, ahead);
+        }
       }
     }
 
@@ -247,10 +298,7 @@ final class Walk implements Run.Probe {
 
     private void note(double rank, int kind, int item) {
       if (search.wants(rank)) {
-        // The float before the nearest is no more than the rank, nor are its first bits.
-        long bits = Math.max(0, Float.floatToRawIntBits((float) rank) - 1);
-        long rest = (long) number << GROUND_SHIFT | (long) kind << KIND_SHIFT | item;
-        leads.enqueue(bits >>> (RANK_SHIFT - Integer.SIZE) << RANK_SHIFT | rest);
+        leads.add(rank, number, kind, item, /* isWarm= */ kind != FAN && kind != POSTED);
       }
     }
 
@@ -413,7 +461,7 @@ final class Walk implements Run.Probe {
       }
       double rank = position > search.after() ? search.rank(latE7, lonE7) : Double.NaN;
       boolean isLive = segment.states.isLive(doc);
-      if (mayWait && !leads.isEmpty() && rank > leastRank(leads.firstLong())) {
+      if (mayWait && rank > leads.leastRank()) {
         note(rank, PLACED, doc);
       } else if (search.wants(slice, rank, position, isLive)) {
         search.judge(
