@@ -1,5 +1,8 @@
 package org.nearwatch.store;
 
+import org.nearwatch.store.index.Foresight;
+import org.nearwatch.store.index.Contents;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -120,6 +123,31 @@ final class FeedFollowers {
     status.figure("shard_feed_readers", all.size());
   }
 
+  private record NewPost(long position, long idHash, byte[] data, int at, int length)
+      implements ShardCopy.Reading {
+    @Override
+    public void announce(Foresight foresight) {
+      foresight.add(idHash);
+    }
+
+    @Override
+    public void read(Contents contents) throws IOException {
+      contents.add(position, Arrays.copyOfRange(data, at, at + length));
+    }
+  }
+
+  private record Remove(long position, long post) implements ShardCopy.Reading {
+    @Override
+    public void announce(Foresight foresight) {
+      foresight.remove(post);
+    }
+
+    @Override
+    public void read(Contents contents) throws IOException {
+      contents.removePost(post, position);
+    }
+  }
+
   private interface Changes {
     void change(int shard, ShardCopy.Reading change);
   }
@@ -133,17 +161,20 @@ final class FeedFollowers {
   private void read(long position, byte[] data, int at, int length, Changes changes) {
     int count = shards.getAsInt();
     switch (Records.kind(data, at)) {
-      case Records.POST ->
-          changes.change(
-              Sharding.ofPost(Records.id(data, at, length), position, count),
-              contents -> contents.add(position, Arrays.copyOfRange(data, at, at + length)));
+      case Records.POST -> {
+        byte[] id = Records.id(data, at, length);
+        long hash = Records.idHash(id);
+        changes.change(
+            id.length == 0 ? Sharding.ofPost(id, position, count) : Sharding.ofIdHash(hash, count),
+            new NewPost(position, hash, data, at, length));
+      }
       case Records.SUBSCRIBE ->
           changes.change(
               Sharding.ofSubscribe(position, count),
               contents -> contents.add(position, Arrays.copyOfRange(data, at, at + length)));
       case Records.REMOVE -> {
         long post = Removal.post(data, at);
-        ShardCopy.Reading remove = contents -> contents.removePost(post, position);
+        ShardCopy.Reading remove = new Remove(position, post);
         if (StandIn.isBlindRemove(data, at)) {
           IntStream.range(0, count).forEach(shard -> changes.change(shard, remove));
         } else {
@@ -270,14 +301,7 @@ final class FeedFollowers {
         accepting[copy.shard] = isDue && copy.accepts(tick) ? copy : null;
       }
       sheet.beginBatch();
-      forEachChange(
-          tick,
-          (shard, change) -> {
-            ShardCopy copy = accepting[shard];
-            if (copy != null) {
-              copy.apply(change);
-            }
-          });
+      apply(tick, accepting);
       for (ShardCopy copy : accepting) {
         if (copy != null) {
           copy.endTick(tick);
@@ -294,6 +318,25 @@ final class FeedFollowers {
         absorbEquals();
       }
       progress.run();
+    }
+
+    private void apply(Tick tick, @Nullable ShardCopy[] accepting) {
+      List<List<ShardCopy.Reading>> byShard = new ArrayList<>();
+      for (int shard = 0; shard < accepting.length; shard++) {
+        byShard.add(new ArrayList<>());
+      }
+      forEachChange(
+          tick,
+          (shard, change) -> {
+            if (accepting[shard] != null) {
+              byShard.get(shard).add(change);
+            }
+          });
+      for (ShardCopy copy : accepting) {
+        if (copy != null) {
+          copy.apply(byShard.get(copy.shard));
+        }
+      }
     }
 
     private void absorbEquals() {

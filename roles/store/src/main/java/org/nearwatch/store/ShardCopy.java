@@ -2,6 +2,7 @@ package org.nearwatch.store;
 
 import static java.util.stream.Collectors.joining;
 
+import org.nearwatch.store.index.Foresight;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Comparator;
@@ -47,9 +48,15 @@ final class ShardCopy {
 
   private static final long SAVE_POLL_MILLIS = 25;
 
+  /** What they read fits into the processor's own cache. */
+  private static final int FORESEEN_CHANGES = 256;
+
   /** Reads the contents. */
   interface Reading {
     void read(Contents contents) throws IOException;
+
+    /** Says what it is about to read. */
+    default void announce(Foresight foresight) {}
   }
 
   private record Open(Contents contents, Upkeep upkeep) {}
@@ -684,8 +691,19 @@ final class ShardCopy {
     return true;
   }
 
-  /** Applies a record that belongs to this shard. If it cannot, it must be fetched or mended. */
-  void apply(Reading change) {
+  /** Applies a tick's records that belong to this shard. */
+  void apply(List<Reading> changes) {
+    for (int from = 0; from < changes.size() && open != null; from += FORESEEN_CHANGES) {
+      List<Reading> some = changes.subList(from, Math.min(changes.size(), from + FORESEEN_CHANGES));
+      Foresight foresight = open.contents().foresight();
+      some.forEach(change -> change.announce(foresight));
+      foresight.fetch();
+      some.forEach(this::apply);
+    }
+  }
+
+  /** If it cannot, it must be fetched or mended. */
+  private void apply(Reading change) {
     if (open != null && !read(change)) {
       closeAsDamaged();
     }

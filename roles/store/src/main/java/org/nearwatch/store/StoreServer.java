@@ -1,5 +1,6 @@
 package org.nearwatch.store;
 
+import org.nearwatch.store.index.Foresight;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -392,10 +393,14 @@ final class StoreServer implements LinkHandler {
   }
 
   private static Answer lookUp(Lookup lookup) {
-    return (contents, out) ->
-        lookup
-            .answer(lookup.takesStandIns() ? contents::lookUpToEdit : contents::lookUp)
-            .forEach(live -> out.list(live, Stored::write));
+    return (contents, out) -> {
+      Foresight foresight = contents.foresight();
+      lookup.ids().forEach(foresight::lookUp);
+      foresight.fetch();
+      lookup
+          .answer(lookup.takesStandIns() ? contents::lookUpToEdit : contents::lookUp)
+          .forEach(live -> out.list(live, Stored::write));
+    };
   }
 
   private static Answer swept(long wallMillis) {

@@ -2,6 +2,8 @@ package org.nearwatch.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import org.nearwatch.store.index.Foresight;
+import java.util.function.Consumer;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -124,6 +126,7 @@ public final class ChurnBench {
     time(
         Part.ADDS,
         () -> {
+          foresee(each -> posts.forEach(post -> each.add(Records.idHash(Records.id(post, 0, post.length)))));
           for (byte[] post : posts) {
             contents.add(++position, post);
           }
@@ -137,6 +140,7 @@ public final class ChurnBench {
     time(
         Part.LOOKUPS,
         () -> {
+          foresee(each -> ids.forEach(each::lookUp));
           for (byte[] id : ids) {
             var _ = contents.lookUpToEdit(id);
           }
@@ -147,6 +151,7 @@ public final class ChurnBench {
     time(
         Part.REMOVES,
         () -> {
+          foresee(each -> leaving.forEach(each::remove));
           for (long post : leaving) {
             contents.removePost(post, position);
           }
@@ -154,6 +159,12 @@ public final class ChurnBench {
             contents.age();
           }
         });
+  }
+
+  private void foresee(Consumer<Foresight> announce) {
+    Foresight foresight = contents.foresight();
+    announce.accept(foresight);
+    foresight.fetch();
   }
 
   private void rewrite(Part part, Rewrite rewrite) throws IOException {

@@ -69,13 +69,17 @@ final class Chains {
   @SuppressWarnings("unused")
   private int warmth;
 
-  /** Adds a doc under several keys, whose misses of the processor's cache overlap. */
-  void addAll(IntArrayList some, int doc) {
+  /** Brings some keys' slots into the processor's cache, so that those misses overlap. */
+  void warm(IntArrayList some) {
     int sum = 0;
     for (int i = 0; i < some.size(); i++) {
       sum += slots[home(some.getInt(i))];
     }
     warmth = sum;
+  }
+
+  void addAll(IntArrayList some, int doc) {
+    warm(some);
     for (int i = 0; i < some.size(); i++) {
       add(some.getInt(i), doc);
     }

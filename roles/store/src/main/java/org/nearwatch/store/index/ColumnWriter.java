@@ -14,9 +14,15 @@ final class ColumnWriter {
   /** A name that one doc in so many has gets a column, which then takes at most 32 bytes a use. */
   private static final int COMMON = 8;
 
-  private final IntArrayList names = new IntArrayList();
-  private final IntArrayList docs = new IntArrayList();
-  private final IntArrayList codes = new IntArrayList();
+  private final IntArrayList names;
+  private final IntArrayList docs;
+  private final IntArrayList codes;
+
+  ColumnWriter(int size) {
+    names = new IntArrayList(2 * size);
+    docs = new IntArrayList(2 * size);
+    codes = new IntArrayList(2 * size);
+  }
 
   /** What takes the codes of one doc. */
   AttributeCodes.Visitor of(int doc) {

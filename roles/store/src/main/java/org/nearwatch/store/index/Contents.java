@@ -54,7 +54,6 @@ public final class Contents {
   private final RecentRemoves removes = new RecentRemoves();
   private Tail.Buffers spare = new Tail.Buffers();
   private Tail tail = newTail();
-  private long[] lacks = {};
   private long posts;
   private long subscribes;
   private long digest;
@@ -184,26 +183,14 @@ public final class Contents {
     }
   }
 
-  /** No branch waits for a filter, so the misses of the processor's cache overlap. */
-  private List<Run> runsThatMayHave(long idHash) {
-    lacks = LongArrays.grow(lacks, runs.size(), 0);
-    for (int i = 0; i < runs.size(); i++) {
-      lacks[i] = runs.get(i) instanceof IndexSegment segment ? segment.lacksOfId(idHash) : 0;
-    }
-    List<Run> some = new ArrayList<>(2);
-    for (int i = 0; i < runs.size(); i++) {
-      if (lacks[i] == 0) {
-        some.add(runs.get(i));
-      }
-    }
-    return some;
-  }
-
   /** Those that are live. */
   private List<Doc> postsWithHashOf(byte[] id) throws IOException {
     long hash = Key.hash(id);
     List<Doc> found = new ArrayList<>();
-    for (Run run : runsThatMayHave(hash)) {
+    for (Run run : runs) {
+      if (run instanceof IndexSegment segment && segment.lacksOfId(hash) != 0) {
+        continue;
+      }
       run.visit(
           Key.ID,
           hash,
@@ -586,6 +573,11 @@ public final class Contents {
   /** The next live subscribes in an extent. A page ends once it has so many bytes. */
   public Pins pins(Extent extent, Pins.Cursor after, int pageBytes) throws IOException {
     return PinScan.page(runs, extent, after, pageBytes);
+  }
+
+  /** For the changes of one tick, or the lookups of one ask. */
+  public Foresight foresight() {
+    return new Foresight(segments(runs), tail);
   }
 
   /** For the steps of an {@link Inquiry}. */

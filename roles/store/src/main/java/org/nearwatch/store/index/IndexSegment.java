@@ -248,6 +248,11 @@ final class IndexSegment extends Run {
     return (int) (table(Key.POSITION).start() >> SegmentFile.BLOCK_BITS);
   }
 
+  /** The loop's cursor. */
+  BlockInput in() {
+    return in;
+  }
+
   BlockInput cursor() {
     return BlockInput.atRandom(file, handle);
   }
@@ -260,6 +265,12 @@ final class IndexSegment extends Run {
   /** Asks for a doc's row, and for where its record ends. */
   void warmRow(BlockInput cursor, int doc, ReadAhead ahead) {
     cursor.warm(rows + (long) ROW_BYTES * doc, ROW_BYTES + Integer.BYTES, ahead);
+  }
+
+  /** Asks for so many bytes of a doc's record at most. */
+  void warmRecord(int doc, int mostBytes, ReadAhead ahead) throws IOException {
+    int offset = row(in, doc, 0).readInt();
+    in.warm(offset, Math.min(mostBytes, row(in, doc + 1, 0).readInt() - offset), ahead);
   }
 
   private BlockInput row(BlockInput cursor, int doc, int offset) {

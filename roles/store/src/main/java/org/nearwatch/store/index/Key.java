@@ -85,6 +85,10 @@ enum Key {
 
   /** It is never {@link #NONE}. */
   static long hash(byte[] name) {
-    return Records.idHash(name) & ~1L;
+    return ofIdHash(Records.idHash(name));
+  }
+
+  static long ofIdHash(long idHash) {
+    return idHash & ~1L;
   }
 }

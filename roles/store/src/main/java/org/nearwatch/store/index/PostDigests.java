@@ -30,7 +30,11 @@ record PostDigests(long start) {
   /** Gathers those of a segment's posts. */
   static final class Writer {
     private final MessageDigest sha = Bytes.sha256();
-    private final WireWriter all = new WireWriter();
+    private final WireWriter all;
+
+    Writer(int mostPosts) {
+ all = new WireWriter(Math.multiplyExact(BYTES, mostPosts));
+}
 
     void addPost(byte[] post) {
       all.raw(sha.digest(Records.id(post, 0, post.length)), 0, ID_BYTES);

@@ -22,7 +22,7 @@ final class SegmentWriter {
   private final Spots spots;
   private final BitSet subscribes = new BitSet();
   private final BitSet renewals = new BitSet();
-  private final ColumnWriter columns = new ColumnWriter();
+  private final ColumnWriter columns;
   private final double[] vector = new double[3];
   private final PostDigests.@Nullable Writer digests;
   private final BitSet expiring = new BitSet();
@@ -35,7 +35,8 @@ final class SegmentWriter {
   }
 
   SegmentWriter(BlockWriter out, int size, int formatLevel) {
-    digests = formatLevel >= PostDigests.LEVEL ? new PostDigests.Writer() : null;
+    digests = formatLevel >= PostDigests.LEVEL ? new PostDigests.Writer(size) : null;
+    columns = new ColumnWriter(size);
     this.out = out;
     this.size = size;
     offsets = new int[size];
@@ -119,7 +120,7 @@ final class SegmentWriter {
       writeTable(key, tables.of(key), ids, footer);
     }
     long digestsStart = digests == null ? 0 : digests.finish(out);
-    TermPostings.write(postings, level >= TermTree.LEVEL ? trees(range) : null, out, footer);
+    TermPostings.write(postings, level >= TermTree.LEVEL ? datedSpots(range) : null, out, footer);
     columns.finish(size, out, footer);
     boxes.write(footer);
     footer.longs(ids.cells(), ids.cells().length);
@@ -141,12 +142,12 @@ final class SegmentWriter {
     out.finish();
   }
 
-  private TermPostings.Layout trees(LongSummaryStatistics range) {
+  private Spots datedSpots(LongSummaryStatistics range) {
     Objects.checkIndex(size, 1 << TermTree.DOC_BITS);
     for (int doc = 0; doc < size; doc++) {
       spots.setAge(doc, TermTree.age(positions[doc], range.getMin(), range.getMax()));
     }
-    return (some, to) -> TermTree.write(spots.gather(some), some.size(), spots, to);
+    return spots;
   }
 
   private void writeTable(Key key, Sorted entries, IdFilter ids, WireWriter footer)

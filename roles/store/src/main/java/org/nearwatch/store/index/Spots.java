@@ -61,13 +61,16 @@ final class Spots {
 
   /** Copies the entries of some docs into a row, which holds until the next call. */
   int[] gather(IntArrayList docs) {
-    gathered = IntArrays.grow(gathered, STRIDE * docs.size(), 0);
-    int[] from = docs.elements();
-    for (int i = 0; i < docs.size(); i++) {
-      for (int field = 0; field < STRIDE; field++) {
-        gathered[STRIDE * i + field] = spots[STRIDE * from[i] + field];
-      }
+    int[] row = IntArrays.grow(gathered, STRIDE * docs.size(), 0);
+    int[] some = docs.elements();
+    for (int i = 0, to = 0; i < docs.size(); i++, to += STRIDE) {
+      int from = STRIDE * some[i];
+      row[to] = spots[from];
+      row[to + 1] = spots[from + 1];
+      row[to + 2] = spots[from + 2];
+      row[to + 3] = spots[from + 3];
     }
+    gathered = row;
     return gathered;
   }
 

@@ -56,7 +56,7 @@ final class Tail extends Run {
   private final Consumer<Buffers> reuse;
   private int size;
   private long lastPosition;
-  private final IntArrayList terms = new IntArrayList();
+  private final IntArrayList someKeys = new IntArrayList();
 
   /** For each stretch, a time before which none of its live docs expires. */
   private final LongArrayList firstExpiries = new LongArrayList();
@@ -83,9 +83,9 @@ final class Tail extends Run {
     if (Records.kind(record, 0) == Records.POST) {
       Sphere.unitVector(Records.latE7(record, 0), Records.lonE7(record, 0), own.vectors, 3 * doc);
       own.cells[doc] = CoarseCells.of(own.vectors, 3 * doc);
-      terms.clear();
-      IndexTerms.ofPost(record, terms::add);
-      own.postings.addAll(terms, doc);
+      someKeys.clear();
+      IndexTerms.ofPost(record, someKeys::add);
+      own.postings.addAll(someKeys, doc);
       own.posts.add(0, doc);
     }
     if (Records.kind(record, 0) != Records.SUBSCRIBE) {
@@ -98,6 +98,12 @@ final class Tail extends Run {
       firstExpiries.set(doc >> STRETCH_BITS, expiry);
     }
     hasRenewals |= kindOf(record, 0) == Records.NOTE;
+  }
+
+  void warmIds(LongArrayList hashes) {
+    someKeys.clear();
+    hashes.forEach((long hash) -> someKeys.add(Long.hashCode(hash)));
+    own.ids.warm(someKeys);
   }
 
   /** The heap that it takes. */

@@ -23,10 +23,8 @@ import org.nearwatch.core.wire.WireWriter;
 record TermPostings(KeyTable terms, long start, int docs, int @Nullable [] bounds) {
   private static final long END = Integer.MAX_VALUE + 1L;
 
-  /** Writes the postings of one term, whose docs are in order. */
-  interface Layout {
-    void write(IntArrayList docs, BlockWriter out) throws IOException;
-  }
+  /** The spots of so many postings are fetched at once, so that the misses overlap. */
+  private static final int BATCH = 1024;
 
   /** The postings of one term. */
   final class Postings implements Interpolation.Keys {
@@ -103,29 +101,32 @@ record TermPostings(KeyTable terms, long start, int docs, int @Nullable [] bound
     return bounds == null ? Integer.BYTES : TermTree.POSTING_BYTES;
   }
 
-  /** The docs of one term may come in any order. {@code trees} is null before their level. */
-  static void write(Sorted postings, @Nullable Layout trees, BlockWriter out, WireWriter footer)
+  /** The docs of one term may come in any order. {@code spots} is null before the trees' level. */
+  static void write(Sorted postings, @Nullable Spots spots, BlockWriter out, WireWriter footer)
       throws IOException {
-    int stride = trees == null ? Integer.BYTES : TermTree.POSTING_BYTES;
+    int stride = spots == null ? Integer.BYTES : TermTree.POSTING_BYTES;
     long start = out.length();
     IntArrayList terms = new IntArrayList();
     IntArrayList firsts = IntArrayList.of(0);
     IntArrayList docs = new IntArrayList();
-    for (boolean more = postings.next(); more; docs.clear()) {
-      long term = postings.key;
-      for (; more && postings.key == term; more = postings.next()) {
-        docs.add(postings.doc);
+    IntArrayList ends = new IntArrayList();
+    for (boolean more = postings.next(); more; docs.clear(), ends.clear()) {
+      while (more && docs.size() < BATCH) {
+        terms.add((int) postings.key);
+        more = readTerm(postings, docs);
+        ends.add(docs.size());
       }
-      Arrays.sort(docs.elements(), 0, docs.size());
-      if (trees == null) {
-        for (int i = 0; i < docs.size(); i++) {
-          out.next().i32(docs.getInt(i));
+      int[] entries = spots == null ? docs.elements() : spots.gather(docs);
+      for (int i = 0, from = 0; i < ends.size(); from = ends.getInt(i++)) {
+        if (spots == null) {
+          for (int posting = from; posting < ends.getInt(i); posting++) {
+            out.next().i32(entries[posting]);
+          }
+        } else {
+          TermTree.write(entries, from, ends.getInt(i) - from, spots, out);
         }
-      } else {
-        trees.write(docs, out);
+        firsts.add(Math.toIntExact((out.length() - start) / stride));
       }
-      terms.add((int) term);
-      firsts.add(Math.toIntExact((out.length() - start) / stride));
     }
     KeyTable.Writer table = new KeyTable.Writer(out);
     for (int i = 0; i < firsts.size(); i++) {
@@ -133,6 +134,20 @@ record TermPostings(KeyTable terms, long start, int docs, int @Nullable [] bound
     }
     table.finish(footer);
     footer.varint(start);
+  }
+
+  /** Adds the docs of the term in hand, in order, and says whether another follows. */
+  private static boolean readTerm(Sorted postings, IntArrayList docs) throws IOException {
+    long term = postings.key;
+    int from = docs.size();
+    boolean more = true;
+    for (; more && postings.key == term; more = postings.next()) {
+      docs.add(postings.doc);
+    }
+    if (docs.size() - from > 1) {
+      Arrays.sort(docs.elements(), from, docs.size());
+    }
+    return more;
   }
 
   static TermPostings read(int docs, WireReader footer) {

@@ -1,5 +1,6 @@
 package org.nearwatch.store.index;
 
+import org.nearwatch.core.wire.Bytes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -92,27 +93,34 @@ final class TermTree {
     return (int) ((position - first) >> Math.max(0, bits - (Integer.SIZE - DOC_BITS)));
   }
 
-  /** Writes so many {@linkplain Spots#gather entries}, whose docs are in order. It blocks. */
-  static void write(int[] entries, int size, Spots spots, BlockWriter out) throws IOException {
+  /**
+   * Writes so many {@linkplain Spots#gather entries} from one on, whose docs are in order. It
+   * blocks.
+   */
+  static void write(int[] entries, int first, int size, Spots spots, BlockWriter out)
+      throws IOException {
     List<int[]> leaves =
-        size > LEAF ? writeBoxes(entries, size, spots, out) : List.of(spots.bounds);
+        size > LEAF ? writeBoxes(entries, first, size, spots, out) : List.of(spots.bounds);
     for (int from = 0; from < size; from += LEAF) {
       int[] box = leaves.get(from / LEAF);
       int shift = cellShift(box, 0);
+      int count = Math.min(LEAF, size - from);
       WireWriter leaf = out.next();
-      for (int i = from; i < Math.min(size, from + LEAF); i++) {
-        int at = Spots.STRIDE * i;
-        int cell = 0;
-        for (int axis = 0; axis < 3; axis++) {
-          cell = cell << CELL_BITS | (entries[at + 1 + axis] - box[2 * axis]) >> shift;
-        }
-        leaf.i32(entries[at]).i32(Spots.isVague(entries, at) ? VAGUE : cell);
+      int to = leaf.reserve(POSTING_BYTES * count);
+      for (int i = 0; i < count; i++, to += POSTING_BYTES) {
+        int at = Spots.STRIDE * (first + from + i);
+        int cell =
+            (entries[at + 1] - box[0]) >> shift << (2 * CELL_BITS)
+                | (entries[at + 2] - box[2]) >> shift << CELL_BITS
+                | (entries[at + 3] - box[4]) >> shift;
+        Bytes.setInt(leaf.array(), to, entries[at]);
+        Bytes.setInt(leaf.array(), to + Integer.BYTES, Spots.isVague(entries, at) ? VAGUE : cell);
       }
     }
   }
 
   /** Gives those of the leaves. */
-  private static List<int[]> writeBoxes(int[] entries, int size, Spots spots, BlockWriter out)
+  private static List<int[]> writeBoxes(int[] entries, int first, int size, Spots spots, BlockWriter out)
       throws IOException {
     List<List<int[]>> levels = new ArrayList<>();
     for (int level = 1; level <= top(size); level++) {
@@ -122,7 +130,7 @@ final class TermTree {
           boxes.add(Spots.emptyBox());
         }
         if (level == 1) {
-          spots.widen(boxes.getLast(), entries, Spots.STRIDE * i);
+          spots.widen(boxes.getLast(), entries, Spots.STRIDE * (first + i));
         } else {
           Spots.widen(boxes.getLast(), levels.getLast().get(i));
         }
