@@ -3,6 +3,7 @@ package org.nearwatch.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import org.nearwatch.core.io.ReadAhead;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
@@ -54,6 +55,31 @@ class MappedReadTest {
         assertThat(readsAtOnce(file, 15_000_000)).isFalse();
         assertThat(file.readChecked(15_000_000, read, read.length, () -> true)).isTrue();
         assertThat(readsAtOnce(file, 15_000_000)).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void aPageThatCannotBeReadAheadIsNoErrorThenOrLater(@TempDir Path folder) throws IOException {
+    byte[] content = new byte[1 << 18];
+    Arrays.fill(content, (byte) 7);
+    try (FolderDisk disk = new FolderDisk(folder);
+        DiskFile file = disk.open("f");
+        FileChannel other = FileChannel.open(folder.resolve("files/f"), StandardOpenOption.WRITE)) {
+      file.append(content, 0, content.length);
+      assertThat(reads(file, 200_000)).isTrue();
+      other.truncate(1000);
+      ReadAhead ahead = file.readAhead();
+
+      for (int round = 0; round < 200; round++) {
+        ahead.add(file, 200_000, 520);
+        ahead.add(file, 100_000, 520);
+        ahead.add(file, content.length - 1, 520);
+        for (int i = 0; i < 10_000; i++) {
+          ahead.add(file, 100, 520);
+          ahead.fetch();
+          assertThat(reads(file, 100)).isTrue();
+        }
       }
     }
   }
