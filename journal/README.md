@@ -148,7 +148,7 @@ The rest is by subject: [the whole system](#the-whole-system),
 - [surge-door](surge-door.md): Why the market's surge waited 25 s at the door: a valve's memory, long steps, and a crowd's fills.
 - [speed-first-trials](speed-first-trials.md): Three local changes that gained in the simulation, and nothing in the market's surge.
 - [postings-with-places](postings-with-places.md): A search of the store walks a tree for each word, all of a node's shards at once, and a crowd shares what it reads.
-- [Taking a store node toward its floor](store-floor.md)
+- [store-floor](store-floor.md): What a store node spends on a post and on a question, what was taken off, and what stands in the way.
 - [standing-surveys](standing-surveys.md): Newcomers to one place share a question across ticks, and what would make a question independent of the shards.
 - [market-surge](market-surge.md): A busy matcher starved its own reads of bodies; what pacing does for a heap; a catalogue's bytes.
 - [store-costly-questions](store-costly-questions.md): Columns make a rare filter 40 times cheaper, and a long search is made in steps.

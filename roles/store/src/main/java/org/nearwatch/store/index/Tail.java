@@ -318,7 +318,7 @@ final class Tail extends Run {
     return new Docs() {
       private int passed;
 
-      /** Keeps the reads that only warm the cache from being left out. */
+      // Keeps the reads that only warm the cache from being left out.
       @SuppressWarnings("unused")
       private long warmth;
 
