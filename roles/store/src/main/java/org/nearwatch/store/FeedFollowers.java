@@ -307,9 +307,6 @@ final class FeedFollowers {
           copy.endTick(tick);
         }
       }
-      if (!tick.isPlan()) {
-        tick.forEach((position, _, _, length) -> sheet.weigh(position, length));
-      }
       sheet.endBatch();
       hasTicked = true;
       if (waitsForDisk()) {
@@ -325,13 +322,19 @@ final class FeedFollowers {
       for (int shard = 0; shard < accepting.length; shard++) {
         byShard.add(new ArrayList<>());
       }
-      forEachChange(
-          tick,
+      Changes own =
           (shard, change) -> {
             if (accepting[shard] != null) {
               byShard.get(shard).add(change);
             }
-          });
+          };
+      if (!tick.isPlan()) {
+        tick.forEach(
+            (position, data, at, length) -> {
+              read(position, data, at, length, own);
+              sheet.weigh(position, length);
+            });
+      }
       for (ShardCopy copy : accepting) {
         if (copy != null) {
           copy.apply(byShard.get(copy.shard));

@@ -377,7 +377,7 @@ final class ShardCopy {
 
   boolean waitsForDisk() {
     return open != null
-        && open.contents().unwrittenBytes() >= StoreSizes.WAITING_TAILS * shop.sizes.tailBytes();
+        && open.contents().unwrittenBytes() >= StoreSizes.WAITING_TAILS * shop.tailBytes();
   }
 
   /**

@@ -3,19 +3,32 @@ package org.nearwatch.store;
 /**
  * How a store node divides its heap, and how long it keeps what has been removed.
  *
- * @param tailBytes a copy is checkpointed once so much is on the heap alone
+ * @param tailBytes what a copy may have on the heap alone, if the node holds every shard
+ * @param tailsBytes the same for all its copies together, which may come to more for each
  * @param largestSegmentBytes a merge may need as much heap as its segment has bytes
  * @param keepRemovedMillis for a matcher that is behind, and asks for a body that it has just moved
  *     up
  */
-public record StoreSizes(long tailBytes, long largestSegmentBytes, long keepRemovedMillis) {
+public record StoreSizes(long tailBytes, long tailsBytes, long largestSegmentBytes, long keepRemovedMillis) {
   private static final long KEEP_REMOVED_MILLIS = 60_000;
 
-  /** A larger tail makes fewer segments, but a search reads all of a term's docs in it. */
-  private static final long LARGEST_TAIL_BYTES = 96 << 20;
+  private static final long USUAL_TAIL_BYTES = 24 << 20;
+
+  /** A larger tail spares its posts a merge, but a search reads all of a term's docs in it. */
+  private static final long LARGEST_TAIL_BYTES = 128 << 20;
 
   /** A copy stops reading the feed while so many tails wait for the disk. */
   static final int WAITING_TAILS = 3;
+
+  /** With tails that do not grow. */
+  public StoreSizes(long tailBytes, long largestSegmentBytes, long keepRemovedMillis) {
+    this(tailBytes, 0, largestSegmentBytes, keepRemovedMillis);
+  }
+
+  /** One of so many copies is checkpointed once this much is on the heap alone. */
+  long tailBytes(int copies) {
+    return Math.max(tailBytes, Math.min(LARGEST_TAIL_BYTES, tailsBytes / Math.max(1, copies)));
+  }
 
   /** For the dates of one copy's latest removes. */
   long pastBytes() {
@@ -24,8 +37,9 @@ public record StoreSizes(long tailBytes, long largestSegmentBytes, long keepRemo
 
   /** For a node that may come to hold every shard. */
   public static StoreSizes of(long heapBytes, int shards) {
+    long tailsBytes = heapBytes / 5 / WAITING_TAILS;
     return new StoreSizes(
-        Math.min(LARGEST_TAIL_BYTES, heapBytes / 5 / WAITING_TAILS / shards),
+        Math.min(USUAL_TAIL_BYTES, tailsBytes / shards), tailsBytes,
         Math.min(1 << 30, heapBytes / 8),
         KEEP_REMOVED_MILLIS);
   }

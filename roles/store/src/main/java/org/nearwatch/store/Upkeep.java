@@ -73,6 +73,7 @@ final class Upkeep {
     retryAtMillis = saveAtMillis;
     scrubAtMillis = saveAtMillis;
     ageAtMillis = saveAtMillis + shop.keepRemovedMillis();
+    shop.openCopies++;
     shelf.hold(contents.files());
     contents.reportDamageTo(this::onDamage);
     contents.standInFor(this::isScarred);
@@ -87,6 +88,7 @@ final class Upkeep {
 
   void close() {
     closed = true;
+    shop.openCopies--;
     shelf.release(contents.files());
     contents.close();
   }
@@ -159,7 +161,7 @@ final class Upkeep {
             || !trail.equals(savedTrail)
             || (savedPosition < leastPosition && position >= leastPosition)
             || (position > savedPosition && now >= saveAtMillis)
-            || contents.unwrittenBytes() >= shop.sizes.tailBytes();
+            || contents.unwrittenBytes() >= shop.tailBytes();
     if (due && !saving && now >= retryAtMillis) {
       save(position, checksum, trail, ancestry.copy());
     }

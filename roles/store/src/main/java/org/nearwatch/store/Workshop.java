@@ -31,6 +31,9 @@ final class Workshop {
   /** A merge takes much of the heap, so a node makes one at a time. */
   boolean merging;
 
+  /** How many have contents. */
+  int openCopies;
+
   long checkpoints;
   long merges;
   long damages;
@@ -51,6 +54,10 @@ final class Workshop {
     folders.ageBy(erasure);
     reserveBytes = settings.get(Setting.DISK_RESERVE_BYTES);
     env.loop().every(MEASURE_MILLIS, this::measure);
+  }
+
+  long tailBytes() {
+    return sizes.tailBytes(openCopies);
   }
 
   long keepRemovedMillis() {

@@ -100,7 +100,7 @@ public final class ChurnBench {
   private void play(int tick) throws IOException {
     add(tick);
     remove(tick);
-    if (contents.unwrittenBytes() >= sizes.tailBytes()) {
+    if (contents.unwrittenBytes() >= sizes.tailBytes(/* copies= */ 2)) {
       rewrite(Part.CHECKPOINTS, contents.snapshot().rewrite());
     }
     for (Rewrite merge;

@@ -54,18 +54,22 @@ public final class AttributeCodes {
   }
 
   public static void forEach(byte[] data, int post, Visitor visitor) {
-    int from = PostFacts.attributesFrom(data, post);
-    forEach(new WireReader(data, from, Records.bodyFrom(data, post) - from), visitor);
+    forEach(data, PostFacts.attributesFrom(data, post), Records.bodyFrom(data, post), visitor);
   }
 
+  /** The attributes are all that is left to read, and have been checked. */
   static void forEach(WireReader in, Visitor visitor) {
-    while (in.hasMore()) {
-      int name = readName(in);
-      int value = Value.skip(in);
-      if (Value.isList(in.array(), value)) {
-        forEachDistinct(name, in.array(), value, visitor);
+    forEach(in.array(), in.offset(), in.offset() + in.remaining(), visitor);
+  }
+
+  private static void forEach(byte[] data, int from, int to, Visitor visitor) {
+    for (int at = from, value; at < to; at = Value.end(data, value)) {
+      value = Value.afterBytes(data, at);
+      int name = Terms.of(data, Value.afterVarint(data, at), value);
+      if (Value.isList(data, value)) {
+        forEachDistinct(name, data, value, visitor);
       } else {
-        visitor.visit(name, code(in.array(), value));
+        visitor.visit(name, code(data, value));
       }
     }
   }

@@ -41,6 +41,9 @@ public final class Stock {
   /** The store must read a post to see that it is too long to keep, so those must stay few. */
   private static final long LONG_POST_REST_MILLIS = 100;
 
+  /** Nobody waits for these, so while few are wanted, they gather for so long. */
+  private static final long GATHER_MILLIS = 100;
+
   /** The posts from fills that one copy's results may have. */
   private static final class Shelf {
     final Engine engine;
@@ -104,8 +107,7 @@ public final class Stock {
 
   private void order(long post, int shard) {
     Supply supply = supplies.computeIfAbsent(shard, Supply::new);
-    if (!supply.isDown && !supply.isFutile) {
-      supply.queue.enqueue(post);
+    if (!supply.isDown && !supply.isFutile && supply.queue.add(post)) {
       queued++;
     }
   }
@@ -171,7 +173,8 @@ public final class Stock {
 
   /** The posts that are wanted of one shard. It has one call open, and then rests for as long. */
   private final class Supply implements StoreClient.Reply<SortedMap<Long, byte[]>> {
-    final LongArrayFIFOQueue queue = new LongArrayFIFOQueue();
+    /** A crowd takes the same posts, which are looked for once. */
+    final LongLinkedOpenHashSet queue = new LongLinkedOpenHashSet();
 
     /** It then queues nothing, and asks for one post again until that is answered. */
     boolean isDown;
@@ -184,6 +187,7 @@ public final class Stock {
     private boolean isAsking;
     private long askedAtMillis;
     private long restUntilMillis = Long.MIN_VALUE;
+    private long gatherUntilMillis = Long.MIN_VALUE;
 
     Supply(int shard) {
       this.shard = shard;
@@ -194,11 +198,13 @@ public final class Stock {
       if ((queue.isEmpty() && asked.isEmpty())
           || isAsking
           || loop.nowMillis() < restUntilMillis
+          || (queue.size() < POSTS_A_CALL && loop.nowMillis() < gatherUntilMillis)
           || !mayAsk.getAsBoolean()) {
         return;
       }
+      gatherUntilMillis = loop.nowMillis() + GATHER_MILLIS;
       for (int i = 0; i < LOOKS_A_TURN && asked.size() < POSTS_A_CALL && !queue.isEmpty(); i++) {
-        long post = queue.dequeueLong();
+        long post = queue.removeFirstLong();
         queued--;
         if (!bodies.has(post)) {
           asked.add(post);

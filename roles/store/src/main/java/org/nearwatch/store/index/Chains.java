@@ -47,6 +47,12 @@ final class Chains {
       return cells[at++];
     }
 
+    /** Passes over the docs before one. */
+    void skipTo(int doc) {
+      int found = doc == 0 ? at : Arrays.binarySearch(cells, at, end, doc);
+      at = Math.max(found, ~found);
+    }
+
     /** Passes over docs whose cells are outside a range, up to so many, and says how many. */
     int skip(int[] coarse, CoarseCells.Range range, int most) {
       int from = at;

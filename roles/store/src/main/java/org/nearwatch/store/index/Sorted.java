@@ -39,33 +39,57 @@ abstract class Sorted {
     /** Whose doc it is. */
     int run = -1;
 
-    /** Null where it has ended. */
-    private final @Nullable Sorted[] parts;
+    /** Those that have not ended, with their numbers and their keys. */
+    private final Sorted[] parts;
+
+    private final int[] runs;
+    private final long[] keys;
+    private int count;
+
+    /** The one that the doc in hand is of. */
+    private int last = -1;
 
     Merged(List<? extends Sorted> passes) throws IOException {
       parts = new Sorted[passes.size()];
+      runs = new int[parts.length];
+      keys = new long[parts.length];
       for (int i = 0; i < parts.length; i++) {
-        parts[i] = passes.get(i).next() ? passes.get(i) : null;
+        if (passes.get(i).next()) {
+          parts[count] = passes.get(i);
+          keys[count] = parts[count].key;
+          runs[count++] = i;
+        }
       }
     }
 
     @Override
     boolean next() throws IOException {
-      Sorted last = run < 0 ? null : parts[run];
-      if (last != null && !last.next()) {
-        parts[run] = null;
-      } else if (last != null && last.key == key) {
-        return take(key, last.doc);
-      }
-      Sorted least = null;
-      for (int i = 0; i < parts.length; i++) {
-        Sorted part = parts[i];
-        if (part != null && (least == null || part.key < least.key)) {
-          least = part;
-          run = i;
+      if (last >= 0 && !parts[last].next()) {
+        count--;
+        System.arraycopy(parts, last + 1, parts, last, count - last);
+        System.arraycopy(runs, last + 1, runs, last, count - last);
+        System.arraycopy(keys, last + 1, keys, last, count - last);
+      } else if (last >= 0) {
+        keys[last] = parts[last].key;
+        if (keys[last] == key) {
+          return take(key, parts[last].doc);
         }
       }
-      return least != null && take(least.key, least.doc);
+      if (count == 0) {
+        last = -1;
+        return false;
+      }
+      // Which is least cannot be foreseen, so this has no branch on that.
+      long least = keys[0];
+      int first = 0;
+      for (int i = 1; i < count; i++) {
+        int isLess = keys[i] < least ? 1 : 0;
+        first += isLess * (i - first);
+        least = Math.min(least, keys[i]);
+      }
+      last = first;
+      run = runs[first];
+      return take(least, parts[first].doc);
     }
   }
 }

@@ -196,9 +196,8 @@ final class Tail extends Run {
       }
       firsts[stretch] = key == Key.EXPIRY ? first : firsts[stretch];
     }
-    docs.sort((a, b) -> values[a] == values[b] ? a - b : Long.compare(values[a], values[b]));
-    for (int i = 0; i < docs.size(); i++) {
-      if (!visitor.visit(values[docs.getInt(i)], docs.getInt(i))) {
+    for (Sorted sorted = inOrder(docs.toIntArray(), values); sorted.next(); ) {
+      if (!visitor.visit(sorted.key, sorted.doc)) {
         return;
       }
     }
@@ -217,6 +216,10 @@ final class Tail extends Run {
         search.words().demands.isEmpty()
             ? new Chains.Cursor[] {own.posts.of(0)}
             : own.postings.of(terms);
+    int last = search.after() == 0 ? -1 : Arrays.binarySearch(keys(Key.POSITION).elements(), 0, size, search.after());
+    for (Chains.Cursor docs : cursors) {
+      docs.skipTo(Math.max(last + 1, ~last));
+    }
     return new Scan(
         search,
         slice,
@@ -293,7 +296,11 @@ final class Tail extends Run {
   }
 
   private Sorted byKey(long[] values) {
-    int[] order = IntStream.range(0, size).filter(doc -> values[doc] != Key.NONE).toArray();
+    return inOrder(IntStream.range(0, size).filter(doc -> values[doc] != Key.NONE).toArray(), values);
+  }
+
+  /** It sorts the docs in place, by their values. */
+  private static Sorted inOrder(int[] order, long[] values) {
     long[] sorted = new long[order.length];
     Arrays.setAll(sorted, i -> values[order[i]]);
     Radix.sort(sorted, order);

@@ -298,7 +298,7 @@ final class Walk implements Run.Probe {
 
     private void note(double rank, int kind, int item) {
       if (search.wants(rank)) {
-        leads.add(rank, number, kind, item, /* isWarm= */ kind != FAN && kind != POSTED);
+        leads.add(rank, number, kind, item, /* isWarm= */ !isInFile || (kind != FAN && kind != POSTED));
       }
     }
 
