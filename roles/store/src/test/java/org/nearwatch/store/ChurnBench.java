@@ -119,7 +119,7 @@ public final class ChurnBench {
       int life = 1 + random.nextInt(LONGEST_LIFE_TICKS);
       posts.add(post(number, (long) TICK_MILLIS * (tick + life)));
       if (random.nextBoolean()) {
-        long at = tick + random.nextInt(1 + life / 4);
+        long at = (long) tick + random.nextInt(1 + life / 4);
         withdrawals.computeIfAbsent(at, _ -> new LongArrayList()).add(number);
       }
     }

@@ -113,7 +113,8 @@ final class Chains {
   }
 
   private int home(int key) {
-    return SLOT * (int) (Integer.toUnsignedLong(HashCommon.mix(key)) * (slots.length / SLOT) >>> 32);
+    long share = Integer.toUnsignedLong(HashCommon.mix(key)) * (slots.length / SLOT);
+    return SLOT * (int) (share >>> Integer.SIZE);
   }
 
   /** Its own, or else an empty one. */

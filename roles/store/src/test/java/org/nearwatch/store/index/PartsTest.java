@@ -49,8 +49,8 @@ class PartsTest {
 
     assertThat(removes.since()).isStrictlyBetween((long) count, 3L * count / 2);
     for (int i = 1; i <= count; i++) {
-      long after = count + random.nextInt(count);
-      long at = count + i;
+      int after = count + random.nextInt(count);
+      long at = (long) count + i;
       assertThat(removes.of(postOf(i, count), after))
           .isEqualTo(at > Math.max(after, removes.since()) ? at : 0);
     }
