@@ -2,6 +2,7 @@ package org.nearwatch.matcher.refill;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -26,6 +27,9 @@ import org.nearwatch.engine.Want;
 final class Needs {
   /** An entry and its links, in a table that has just doubled. */
   private static final int ENTRY_BYTES = 64;
+
+  /** With twenty posts. */
+  private static final int SOUNDING_BYTES = 1500;
 
   /** Takes a few milliseconds. The engine keeps the rest for the next turn. */
   private static final int DRAINED_A_TURN = 8192;
@@ -93,6 +97,9 @@ final class Needs {
   /** Those that a survey has failed, and that ask for themselves next. */
   private final LongOpenHashSet apart = new LongOpenHashSet(0);
 
+  /** Of those whose wakes are on their way through the log. */
+  private final Long2ObjectOpenHashMap<Sounding> soundings = new Long2ObjectOpenHashMap<>(0);
+
   /** Of those that were short when last looked at, oldest first. */
   private final Long2ObjectLinkedOpenHashMap<Spell> spells = new Long2ObjectLinkedOpenHashMap<>(0);
 
@@ -148,6 +155,7 @@ final class Needs {
     }
     asked.trim();
     apart.trim();
+    soundings.trim();
     spells.trim();
   }
 
@@ -199,6 +207,15 @@ final class Needs {
     return apart.remove(want.subscription());
   }
 
+  void keep(Sounding sounding) {
+    soundings.put(sounding.asleep().subscription(), sounding);
+  }
+
+  /** It is given once, so a fill that the log refuses is asked for afresh. */
+  @Nullable Sounding takeSounding(Want want) {
+    return soundings.remove(want.subscription());
+  }
+
   /** Whether the widen for which a want was taken is still open. */
   boolean stands(Want taken) {
     Want want = engine.want(taken.subscription());
@@ -246,6 +263,7 @@ final class Needs {
     noteShort(subscription, want, nowMillis);
     if (want == null) {
       apart.remove(subscription);
+      soundings.remove(subscription);
     }
     return want;
   }
@@ -304,7 +322,8 @@ final class Needs {
   }
 
   long bytes() {
-    return (long) ENTRY_BYTES * (queued() + asked.size() + spells.size());
+    return (long) ENTRY_BYTES * (queued() + asked.size() + spells.size())
+ + (long) SOUNDING_BYTES * soundings.size();
   }
 
   private Queue queue(Urgency urgency) {

@@ -1,5 +1,6 @@
 package org.nearwatch.matcher.refill;
 
+import java.util.Objects;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -283,6 +284,7 @@ public final class Refiller {
     }
 
     private void wake(Needs needs, List<Round.Wake> due) {
+      due.stream().map(Round.Wake::sounding).filter(Objects::nonNull).forEach(needs::keep);
       if (!due.isEmpty()) {
         var entries = due.stream().map(each -> each.want().widenEntry(each.rank())).toList();
         write(

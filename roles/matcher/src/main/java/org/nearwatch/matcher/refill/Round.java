@@ -43,6 +43,9 @@ final class Round {
     final List<Survey> surveys = new ArrayList<>();
     int answer = -1;
 
+    /** With one, the question is its want's alone. */
+    @Nullable Sounding sounding;
+
     Asked(Want first) {
       shared = new SharedQuestion(first);
     }
@@ -51,12 +54,13 @@ final class Round {
   /** What the store's answer came to for one group. */
   record Answered(FillDraft fill, List<Wake> wakes, List<Want> unserved) {}
 
-  /** A sleeper, and the rank within which its list would be full. */
-  record Wake(Want want, double rank) {}
+  /** A sleeper, the rank within which its list would be full, and what is kept for its fill. */
+  record Wake(Want want, double rank, @Nullable Sounding sounding) {}
 
   final Map<Needs, List<Want>> widening = new LinkedHashMap<>();
   private final List<Asking> asking = new ArrayList<>();
-  private final Map<ByteBuffer, Asked> bySubscribe = new LinkedHashMap<>();
+  private final List<Asked> questions = new ArrayList<>();
+  private final Map<ByteBuffer, Asked> bySubscribe = new HashMap<>();
   private final Map<Survey.Subject, Survey> bySubject = new HashMap<>();
   private final Set<Survey> surveys = new LinkedHashSet<>();
   private int strangers;
@@ -80,11 +84,30 @@ final class Round {
       widening.computeIfAbsent(needs, _ -> new ArrayList<>()).add(want);
       return;
     }
+    Sounding sounding = needs.takeSounding(want);
+    Asked question =
+        sounding != null && sounding.serves(want) && standing.mayBuildOn(sounding.readAt())
+            ? askOnFrom(sounding, want)
+            : askInFull(needs, want);
+    asking.add(new Asking(needs, want, question));
+    lastWiden = Math.max(lastWiden, want.widen());
+  }
+
+  private Asked askOnFrom(Sounding sounding, Want want) {
+    Asked question = new Asked(want);
+    question.sounding = sounding;
+    questions.add(question);
+    strangers++;
+    return question;
+  }
+
+  private Asked askInFull(Needs needs, Want want) {
     ByteBuffer subscribe = ByteBuffer.wrap(want.subscribe());
     Asked question = bySubscribe.get(subscribe);
     boolean isApart = needs.takeApart(want);
     if (question == null) {
       question = new Asked(want);
+      questions.add(question);
       bySubscribe.put(subscribe, question);
       strangers += isApart || !findNeighbours(question, want) ? 1 : 0;
     } else {
@@ -95,8 +118,7 @@ final class Round {
             && question.surveys.stream().anyMatch(Survey::stands))) {
       question.surveys.clear();
     }
-    asking.add(new Asking(needs, want, question));
-    lastWiden = Math.max(lastWiden, want.widen());
+    return question;
   }
 
   /** Says whether each of its keywords has some. */
@@ -130,17 +152,18 @@ final class Round {
 
   /** Call it once, when all have been added. The surveys come last. */
   List<Question> questions() {
-    List<Question> questions = new ArrayList<>();
-    for (Asked each : bySubscribe.values()) {
+    List<Question> all = new ArrayList<>();
+    for (Asked each : questions) {
       if (!each.surveys.isEmpty() && each.surveys.stream().allMatch(Survey::isWorthAsking)) {
         surveys.addAll(each.surveys);
       } else {
-        each.answer = questions.size();
-        questions.add(each.shared.question());
+        each.answer = all.size();
+        Question whole = each.shared.question();
+ all.add(each.sounding == null ? whole : each.sounding.narrow(whole));
       }
     }
-    surveys.forEach(survey -> questions.add(survey.question()));
-    return questions;
+    surveys.forEach(survey -> all.add(survey.question()));
+    return all;
   }
 
   /**
@@ -180,7 +203,9 @@ final class Round {
       Asking asking, List<Optional<List<StoredMatch>>> answers) {
     Asked question = asking.question();
     if (question.answer >= 0) {
-      return question.shared.shareOf(asking.want(), answers.get(question.answer).orElseThrow());
+      List<StoredMatch> answer = answers.get(question.answer).orElseThrow();
+      return question.shared.shareOf(
+          asking.want(), question.sounding == null ? answer : question.sounding.with(answer));
     }
     SharedQuestion.Share share = Survey.shareOf(asking.want(), question.surveys);
     if (share == null) {
@@ -197,7 +222,11 @@ final class Round {
 
   /** Once the answers are shared out: the earliest position at which any of them was read. */
   long readAt(long position) {
-    return surveys.stream().mapToLong(Survey::readAt).reduce(position, Math::min);
+    long least = surveys.stream().mapToLong(Survey::readAt).reduce(position, Math::min);
+    for (Asked each : questions) {
+      least = each.sounding == null ? least : Math.min(least, each.sounding.readAt());
+    }
+    return least;
   }
 
   Map<Needs, Answered> shareOut(List<Optional<List<StoredMatch>>> answers, long position) {
@@ -213,7 +242,7 @@ final class Round {
       if (isPassedOver(each, answers)) {
         if (want.isAsleep()) {
           // Its matches are so rare that it reaches far in any case.
-          answered.wakes().add(new Wake(want, want.rank()));
+          answered.wakes().add(new Wake(want, want.rank(), null));
         }
         continue;
       }
@@ -221,7 +250,10 @@ final class Round {
       if (share == null) {
         answered.unserved().add(want);
       } else if (want.isAsleep()) {
-        answered.wakes().add(new Wake(want, share.bound().rank()));
+        // A crowd does better to share a question again.
+        boolean isAlone = each.question().answer >= 0 && !each.question().shared.isShared();
+        var sounding = isAlone ? new Sounding(want, share.matches(), position) : null;
+        answered.wakes().add(new Wake(want, share.bound().rank(), sounding));
       } else {
         answered.fill().add(want, share);
       }

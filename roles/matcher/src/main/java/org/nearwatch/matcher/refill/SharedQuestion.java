@@ -26,6 +26,7 @@ final class SharedQuestion {
   private long after;
   private double rank;
   private int count;
+  private boolean isShared;
 
   SharedQuestion(Want first) {
     this.first = first;
@@ -34,7 +35,12 @@ final class SharedQuestion {
     count = first.places();
   }
 
+  boolean isShared() {
+    return isShared;
+  }
+
   void join(Want want) {
+    isShared = true;
     count = want.after() == after ? count : SURPLUS * first.places();
     after = Math.min(after, want.after());
     rank = Math.max(rank, want.rank());

@@ -46,6 +46,11 @@ final class StandingSurveys {
     forget();
   }
 
+  /** Whether a question for the posts after a position would miss none. */
+  boolean mayBuildOn(long position) {
+    return position > rewordedThrough;
+  }
+
   /** Call it before each round, and often while there is none. */
   void review(long nowMillis) {
     long now = Math.floorDiv(nowMillis, PERIOD_MILLIS);
@@ -85,7 +90,7 @@ final class StandingSurveys {
 
   /** Counts a newcomer, and says whether the surveys of its subjects are likely to serve it. */
   boolean admit(Want want, List<Survey.Subject> subjects) {
-    if (want.widen() <= rewordedThrough) {
+    if (!mayBuildOn(want.widen())) {
       return false;
     }
     boolean mayServe = !subjects.isEmpty();

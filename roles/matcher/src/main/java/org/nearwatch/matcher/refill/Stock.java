@@ -1,5 +1,6 @@
 package org.nearwatch.matcher.refill;
 
+import java.util.Arrays;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -41,6 +42,9 @@ public final class Stock {
   /** The store must read a post to see that it is too long to keep, so those must stay few. */
   private static final long LONG_POST_REST_MILLIS = 100;
 
+  /** The others look in the files only for the posts that the last one did not have. */
+  private static final int SURVEYS_A_FULL_LOOK = 8;
+
   /** Nobody waits for these, so while few are wanted, they gather for so long. */
   private static final long GATHER_MILLIS = 100;
 
@@ -55,6 +59,7 @@ public final class Stock {
     long surveyedAt = -1;
 
     long turn;
+    int sinceFullLook;
 
     Shelf(Engine engine, LongSupplier durablePosition) {
       this.engine = engine;
@@ -126,6 +131,8 @@ public final class Stock {
   private void survey(Shelf shelf) {
     surveying = true;
     shelf.turn = ++surveys;
+    shelf.sinceFullLook = shelf.surveyedAt < 0 ? 0 : (shelf.sinceFullLook + 1) % SURVEYS_A_FULL_LOOK;
+    PositionList lookedFor = shelf.sinceFullLook == 0 ? PositionList.of() : shelf.surveyed;
     shelf.surveyedAt = shelf.durablePosition.getAsLong();
     int entered = shelf.entered.size();
     SortedMap<Integer, LongArrayList> byShard = new TreeMap<>();
@@ -134,13 +141,14 @@ public final class Stock {
     LongPredicate inFiles = bodies.inFiles();
     loop.offloadChore(
         () -> {
+          long[] known = lookedFor.toArray();
           LongArrayList all = new LongArrayList();
           byShard.replaceAll(
               (_, posts) -> {
                 LongArrayList distinct =
                     LongArrayList.wrap(PositionList.of(posts.toLongArray()).toArray());
                 all.addAll(distinct);
-                distinct.removeIf(inFiles);
+                distinct.removeIf((long post) -> Arrays.binarySearch(known, post) >= 0 || inFiles.test(post));
                 return distinct;
               });
           return PositionList.of(all.toLongArray());

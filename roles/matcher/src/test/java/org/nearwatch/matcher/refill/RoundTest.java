@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.nearwatch.core.record.Fill;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -72,6 +73,29 @@ class RoundTest {
     assertThat(round.shareOut(List.of(Optional.of(answer)), 0).get(needs).wakes())
         .map(Round.Wake::rank)
         .containsExactly(0.2, 0.3, far);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 100", "100, 10"})
+  void aWokenOnesFillAsksOnlyForLaterPostsUnlessSomeMayBeReworded(long reworded, long after) {
+    Needs needs = new Needs(0, new Engine(), new Source(1, true, true, true));
+    byte[] subscribe = Records.subscribe(0, 0, 1, "lamp".getBytes(UTF_8), new byte[0]);
+    var standing = new StandingSurveys();
+    standing.allowAfter(reworded);
+    Round first = new Round(standing);
+    first.add(needs, new Want(10, 0, 1, 2, 10, subscribe, new int[0], true, true, true, true));
+    var _ = first.questions();
+    var old = List.of(new StoredMatch(0.2, 30, 0, 0, 0), new StoredMatch(0.3, 101, 0, 0, 0));
+    needs.keep(first.shareOut(List.of(Optional.of(old)), 100).get(needs).wakes().getFirst().sounding());
+
+    Round second = new Round(standing);
+    second.add(needs, new Want(10, 120, 0.3, 2, 10, subscribe, new int[0], true, true, false, true));
+
+    assertThat(second.questions()).map(each -> each.after()).containsExactly(after);
+    var answer = old.stream().filter(each -> each.position() > after).toList();
+    byte[] fill = second.shareOut(List.of(Optional.of(answer)), 130).get(needs).fill().toRecord(0, 1);
+    assertThat(Fill.read(fill, 0, fill.length).posts()).map(Fill.Post::position).containsExactly(30L, 101L);
+    assertThat(second.readAt(130)).isEqualTo(after == 100 ? 100 : 130);
   }
 
   private static Round gather(int crowd, int spellings, boolean filters) {
