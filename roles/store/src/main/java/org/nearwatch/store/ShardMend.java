@@ -230,7 +230,7 @@ final class ShardMend {
     }
     String name = copy.shelf.newName();
     long salt = loop.random().nextLong();
-    long heapBytes = shop.sizes.largestSegmentBytes() / 4;
+    long heapBytes = shop.sizes.largestSegmentBytes() / 10;
     int level = shop.env.level().current();
     newNames.add(name);
     chore(

@@ -5,7 +5,7 @@ package org.nearwatch.store;
  *
  * @param tailBytes what a copy may have on the heap alone, if the node holds every shard
  * @param tailsBytes the same for all its copies together, which may come to more for each
- * @param largestSegmentBytes a merge may need as much heap as its segment has bytes
+ * @param largestSegmentBytes a merge may need two fifths of this as heap
  * @param keepRemovedMillis for a matcher that is behind, and asks for a body that it has just moved
  *     up
  */
@@ -40,7 +40,7 @@ public record StoreSizes(long tailBytes, long tailsBytes, long largestSegmentByt
     long tailsBytes = heapBytes / 5 / WAITING_TAILS;
     return new StoreSizes(
         Math.min(USUAL_TAIL_BYTES, tailsBytes / shards), tailsBytes,
-        Math.min(1 << 30, heapBytes / 8),
+        Math.min(1 << 30, heapBytes / 8 * 5 / 2),
         KEEP_REMOVED_MILLIS);
   }
 }

@@ -41,6 +41,11 @@ final class CodeColumns {
     entries = footer.varint();
   }
 
+  /** About what a {@link ColumnWriter} holds for them, with the slack of its lists. */
+  long heapToRewrite() {
+    return 24L * size * common.size() + 64L * entries;
+  }
+
   static long key(int name, int doc) {
     return (long) name << Integer.SIZE | doc;
   }

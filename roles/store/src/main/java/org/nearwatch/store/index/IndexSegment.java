@@ -137,6 +137,11 @@ final class IndexSegment extends Run {
     return hasDigests ? PostDigests.LEVEL : hasRenewals ? RENEWALS_LEVEL : FormatLevel.FIRST;
   }
 
+  /** About what a {@link SegmentWriter} holds for all its docs, terms and attributes. */
+  long heapToRewrite() {
+    return 100L * size + 16L * words.terms().size() + columns.heapToRewrite();
+  }
+
   boolean hasDigests() {
     return digests != null;
   }

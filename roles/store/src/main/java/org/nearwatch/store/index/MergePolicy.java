@@ -27,6 +27,9 @@ record MergePolicy(List<IndexSegment> segments, int level, List<Scar> scars) {
    */
   private static final double WORTH_KEEPING = 0.75;
 
+  /** A merge may take the largest size over this as heap. */
+  private static final double BYTES_A_HEAP_BYTE = 2.5;
+
   /** {@code isOld} says whether a segment that bears a time of day may keep no doc that is gone. */
   @Nullable Rewrite due(long largestBytes, LongPredicate isOld) {
     List<IndexSegment> free = segments.stream().filter(this::mayBeRewritten).toList();
@@ -78,7 +81,7 @@ record MergePolicy(List<IndexSegment> segments, int level, List<Scar> scars) {
 
   private double weight(IndexSegment segment) {
     return scarOf(segment) == null
-        ? shareLeft(segment) * segment.file.length()
+        ? shareLeft(segment) * Math.max((double) segment.file.length(), BYTES_A_HEAP_BYTE * segment.heapToRewrite())
         : Double.POSITIVE_INFINITY;
   }
 
