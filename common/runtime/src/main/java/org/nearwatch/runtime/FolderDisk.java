@@ -4,7 +4,6 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import org.nearwatch.core.io.ReadAhead;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
@@ -28,6 +27,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.DiskFile;
+import org.nearwatch.core.io.ReadAhead;
 
 /** A {@link Disk} in the {@code files} folder of a node's own, which it locks. */
 public final class FolderDisk implements Disk, Closeable {

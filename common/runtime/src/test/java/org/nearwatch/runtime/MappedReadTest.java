@@ -3,7 +3,6 @@ package org.nearwatch.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
-import org.nearwatch.core.io.ReadAhead;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
@@ -13,6 +12,7 @@ import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nearwatch.core.io.DiskFile;
+import org.nearwatch.core.io.ReadAhead;
 
 class MappedReadTest {
   private final byte[] read = new byte[260];

@@ -1,7 +1,5 @@
 package org.nearwatch.store;
 
-import org.nearwatch.store.index.Foresight;
-import org.nearwatch.store.index.Contents;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,6 +27,8 @@ import org.nearwatch.core.record.Tick;
 import org.nearwatch.feed.FeedCheck;
 import org.nearwatch.feed.FeedReader;
 import org.nearwatch.storage.Sharding;
+import org.nearwatch.store.index.Contents;
+import org.nearwatch.store.index.Foresight;
 
 /**
  * Reads the feed for a node's copies. Each begins with a reader of its own, so that one which is

@@ -106,8 +106,8 @@ final class Questions {
         inquiry.past().write(shards.getFirst(), answers);
       }
       if (done) {
- inquiry.forEachMatch((match, expiry) -> unsweptOf(match.shard()).add(match, expiry));
-}
+        inquiry.forEachMatch((match, expiry) -> unsweptOf(match.shard()).add(match, expiry));
+      }
       left.removeFirst();
       answered++;
       inquiry = null;

@@ -2,7 +2,6 @@ package org.nearwatch.store;
 
 import static java.util.stream.Collectors.joining;
 
-import org.nearwatch.store.index.Foresight;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Comparator;
@@ -24,6 +23,7 @@ import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.feed.History;
 import org.nearwatch.feed.Runs;
 import org.nearwatch.store.index.Contents;
+import org.nearwatch.store.index.Foresight;
 import org.nearwatch.store.index.Scar;
 import org.nearwatch.store.index.SegmentFile;
 import org.nearwatch.store.index.Stretches;

@@ -1,6 +1,5 @@
 package org.nearwatch.store;
 
-import org.nearwatch.store.index.Foresight;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -39,6 +38,7 @@ import org.nearwatch.storage.StoreProtocol.Pace;
 import org.nearwatch.storage.StoreProtocol.Word;
 import org.nearwatch.storage.Stored;
 import org.nearwatch.store.index.Contents;
+import org.nearwatch.store.index.Foresight;
 import org.nearwatch.store.index.View;
 
 /**

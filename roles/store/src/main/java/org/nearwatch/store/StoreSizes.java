@@ -9,7 +9,8 @@ package org.nearwatch.store;
  * @param keepRemovedMillis for a matcher that is behind, and asks for a body that it has just moved
  *     up
  */
-public record StoreSizes(long tailBytes, long tailsBytes, long largestSegmentBytes, long keepRemovedMillis) {
+public record StoreSizes(
+    long tailBytes, long tailsBytes, long largestSegmentBytes, long keepRemovedMillis) {
   private static final long KEEP_REMOVED_MILLIS = 60_000;
 
   private static final long USUAL_TAIL_BYTES = 24 << 20;
@@ -39,7 +40,8 @@ public record StoreSizes(long tailBytes, long tailsBytes, long largestSegmentByt
   public static StoreSizes of(long heapBytes, int shards) {
     long tailsBytes = heapBytes / 5 / WAITING_TAILS;
     return new StoreSizes(
-        Math.min(USUAL_TAIL_BYTES, tailsBytes / shards), tailsBytes,
+        Math.min(USUAL_TAIL_BYTES, tailsBytes / shards),
+        tailsBytes,
         Math.min(1 << 30, heapBytes / 8 * 5 / 2),
         KEEP_REMOVED_MILLIS);
   }

@@ -24,7 +24,9 @@ final class UnsweptMatches {
     firstExpiries.add(firstExpiryMillis);
   }
 
-  /** The matches are looked at only if the copy has any post that expired by {@code overdueMillis}. */
+  /**
+   * The matches are looked at only if the copy has any post that expired by {@code overdueMillis}.
+   */
   void review(Contents contents, long overdueMillis) throws IOException {
     if (!unread.isEmpty() && hasExpired(contents, overdueMillis)) {
       for (int i = 0; i < unread.size(); i++) {

@@ -2,8 +2,6 @@ package org.nearwatch.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.nearwatch.store.index.Foresight;
-import java.util.function.Consumer;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -17,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.record.PostFacts;
@@ -25,6 +24,7 @@ import org.nearwatch.core.record.Value;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.runtime.NodeRuntime;
 import org.nearwatch.store.index.Contents;
+import org.nearwatch.store.index.Foresight;
 import org.nearwatch.store.index.Rewrite;
 import org.nearwatch.store.index.SegmentFile;
 import org.nearwatch.workload.GeneratedPost;
@@ -107,7 +107,8 @@ public final class ChurnBench {
         (merge = contents.dueMerge(sizes.largestSegmentBytes(), _ -> false)) != null; ) {
       rewrite(Part.MERGES, merge);
     }
-    var question = QuestionBench.question(workload.subscription(tick), QuestionBench.mostPrice(tick));
+    var question =
+        QuestionBench.question(workload.subscription(tick), QuestionBench.mostPrice(tick));
     time(Part.QUESTIONS, () -> new Steps(contents, question).advance(Long.MAX_VALUE));
     segments += contents.files().size();
     bytes += contents.files().stream().mapToLong(SegmentFile::diskBytes).sum();
@@ -126,7 +127,10 @@ public final class ChurnBench {
     time(
         Part.ADDS,
         () -> {
-          foresee(each -> posts.forEach(post -> each.add(Records.idHash(Records.id(post, 0, post.length)))));
+          foresee(
+              each ->
+                  posts.forEach(
+                      post -> each.add(Records.idHash(Records.id(post, 0, post.length)))));
           for (byte[] post : posts) {
             contents.add(++position, post);
           }
@@ -187,7 +191,8 @@ public final class ChurnBench {
 
   private void report(int ticks) {
     for (Part part : Part.values()) {
-      double each = nanos[part.ordinal()] / 1e3 / ticks / (part == Part.QUESTIONS ? 1 : POSTS_A_TICK);
+      double each =
+          nanos[part.ordinal()] / 1e3 / ticks / (part == Part.QUESTIONS ? 1 : POSTS_A_TICK);
       System.out.printf(Locale.ROOT, "%s %.2f, ", part.name().toLowerCase(Locale.ROOT), each);
     }
     System.out.printf(

@@ -2,9 +2,9 @@ package org.nearwatch.matcher.refill;
 
 import static java.util.Objects.requireNonNull;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
@@ -323,7 +323,7 @@ final class Needs {
 
   long bytes() {
     return (long) ENTRY_BYTES * (queued() + asked.size() + spells.size())
- + (long) SOUNDING_BYTES * soundings.size();
+        + (long) SOUNDING_BYTES * soundings.size();
   }
 
   private Queue queue(Urgency urgency) {

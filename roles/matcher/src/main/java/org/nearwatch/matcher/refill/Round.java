@@ -159,7 +159,7 @@ final class Round {
       } else {
         each.answer = all.size();
         Question whole = each.shared.question();
- all.add(each.sounding == null ? whole : each.sounding.narrow(whole));
+        all.add(each.sounding == null ? whole : each.sounding.narrow(whole));
       }
     }
     surveys.forEach(survey -> all.add(survey.question()));

@@ -3,7 +3,6 @@ package org.nearwatch.matcher.refill;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
-import org.nearwatch.core.record.Reach;
 import org.nearwatch.engine.Want;
 import org.nearwatch.storage.Question;
 import org.nearwatch.storage.StoredMatch;

@@ -1,12 +1,11 @@
 package org.nearwatch.matcher.refill;
 
-import java.util.Arrays;
-import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
@@ -131,7 +130,8 @@ public final class Stock {
   private void survey(Shelf shelf) {
     surveying = true;
     shelf.turn = ++surveys;
-    shelf.sinceFullLook = shelf.surveyedAt < 0 ? 0 : (shelf.sinceFullLook + 1) % SURVEYS_A_FULL_LOOK;
+    shelf.sinceFullLook =
+        shelf.surveyedAt < 0 ? 0 : (shelf.sinceFullLook + 1) % SURVEYS_A_FULL_LOOK;
     PositionList lookedFor = shelf.sinceFullLook == 0 ? PositionList.of() : shelf.surveyed;
     shelf.surveyedAt = shelf.durablePosition.getAsLong();
     int entered = shelf.entered.size();
@@ -148,7 +148,8 @@ public final class Stock {
                 LongArrayList distinct =
                     LongArrayList.wrap(PositionList.of(posts.toLongArray()).toArray());
                 all.addAll(distinct);
-                distinct.removeIf((long post) -> Arrays.binarySearch(known, post) >= 0 || inFiles.test(post));
+                distinct.removeIf(
+                    (long post) -> Arrays.binarySearch(known, post) >= 0 || inFiles.test(post));
                 return distinct;
               });
           return PositionList.of(all.toLongArray());

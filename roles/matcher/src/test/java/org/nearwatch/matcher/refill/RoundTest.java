@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.nearwatch.core.record.Fill;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.nearwatch.core.record.Fill;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.Value;
@@ -86,15 +86,20 @@ class RoundTest {
     first.add(needs, new Want(10, 0, 1, 2, 10, subscribe, new int[0], true, true, true, true));
     var _ = first.questions();
     var old = List.of(new StoredMatch(0.2, 30, 0, 0, 0), new StoredMatch(0.3, 101, 0, 0, 0));
-    needs.keep(first.shareOut(List.of(Optional.of(old)), 100).get(needs).wakes().getFirst().sounding());
+    needs.keep(
+        first.shareOut(List.of(Optional.of(old)), 100).get(needs).wakes().getFirst().sounding());
 
     Round second = new Round(standing);
-    second.add(needs, new Want(10, 120, 0.3, 2, 10, subscribe, new int[0], true, true, false, true));
+    second.add(
+        needs, new Want(10, 120, 0.3, 2, 10, subscribe, new int[0], true, true, false, true));
 
     assertThat(second.questions()).map(each -> each.after()).containsExactly(after);
     var answer = old.stream().filter(each -> each.position() > after).toList();
-    byte[] fill = second.shareOut(List.of(Optional.of(answer)), 130).get(needs).fill().toRecord(0, 1);
-    assertThat(Fill.read(fill, 0, fill.length).posts()).map(Fill.Post::position).containsExactly(30L, 101L);
+    byte[] fill =
+        second.shareOut(List.of(Optional.of(answer)), 130).get(needs).fill().toRecord(0, 1);
+    assertThat(Fill.read(fill, 0, fill.length).posts())
+        .map(Fill.Post::position)
+        .containsExactly(30L, 101L);
     assertThat(second.readAt(130)).isEqualTo(after == 100 ? 100 : 130);
   }
 

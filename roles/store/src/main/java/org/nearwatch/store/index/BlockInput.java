@@ -1,10 +1,10 @@
 package org.nearwatch.store.index;
 
-import org.nearwatch.core.io.ReadAhead;
 import java.io.EOFException;
 import java.io.IOException;
 import java.util.function.BooleanSupplier;
 import org.nearwatch.core.io.DiskFile;
+import org.nearwatch.core.io.ReadAhead;
 import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.MalformedException;
 

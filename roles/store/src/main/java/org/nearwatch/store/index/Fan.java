@@ -1,9 +1,9 @@
 package org.nearwatch.store.index;
 
-import org.nearwatch.core.io.ReadAhead;
 import java.io.IOException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.io.ReadAhead;
 import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.store.index.TermPostings.Postings;
 

@@ -1,6 +1,5 @@
 package org.nearwatch.store.index;
 
-import org.nearwatch.core.io.ReadAhead;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,6 +11,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.DiskFile;
+import org.nearwatch.core.io.ReadAhead;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.FormatLevel;

@@ -1,10 +1,10 @@
 package org.nearwatch.store.index;
 
-import java.util.function.ObjLongConsumer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.storage.PastAnswer;
 import org.nearwatch.storage.PastQuestion;

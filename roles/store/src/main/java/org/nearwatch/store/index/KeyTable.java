@@ -1,8 +1,8 @@
 package org.nearwatch.store.index;
 
-import org.nearwatch.core.io.ReadAhead;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
+import org.nearwatch.core.io.ReadAhead;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
@@ -159,8 +159,8 @@ record KeyTable(long start, int size, long[] fences) {
   /** One past the last is a guess. */
   private double fence(int number) {
     return number < fences.length
- ? (double) fences[number]
- : 2 * fence(number - 1) - fence(Math.max(0, number - 2));
+        ? (double) fences[number]
+        : 2 * fence(number - 1) - fence(Math.max(0, number - 2));
   }
 
   /** All entries, with their values as the docs. */

@@ -81,7 +81,8 @@ record MergePolicy(List<IndexSegment> segments, int level, List<Scar> scars) {
 
   private double weight(IndexSegment segment) {
     return scarOf(segment) == null
-        ? shareLeft(segment) * Math.max((double) segment.file.length(), BYTES_A_HEAP_BYTE * segment.heapToRewrite())
+        ? shareLeft(segment)
+            * Math.max((double) segment.file.length(), BYTES_A_HEAP_BYTE * segment.heapToRewrite())
         : Double.POSITIVE_INFINITY;
   }
 

@@ -1,15 +1,13 @@
 package org.nearwatch.store.index;
 
-import java.util.function.ObjLongConsumer;
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.NavigableSet;
+import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.TreeSet;
+import java.util.TreeMap;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.geo.Bounds;
 import org.nearwatch.core.geo.Sphere;
@@ -207,7 +205,8 @@ final class NearestSearch {
             Records.lonE7(post, 0),
             of.shard(),
             question.withAttributes() ? StoredMatch.attributesOf(post) : null);
-    long removedAt = span == null || isLive ? Long.MAX_VALUE : of.removes().of(position, span.from());
+    long removedAt =
+        span == null || isLive ? Long.MAX_VALUE : of.removes().of(position, span.from());
     if (span != null && removedAt <= span.to()) {
       // One that came expired was in no result, and so has pushed nothing out.
       if (!PostFacts.isOverdue(post, 0)) {

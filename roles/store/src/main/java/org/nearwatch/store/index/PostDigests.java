@@ -33,8 +33,8 @@ record PostDigests(long start) {
     private final WireWriter all;
 
     Writer(int mostPosts) {
- all = new WireWriter(Math.multiplyExact(BYTES, mostPosts));
-}
+      all = new WireWriter(Math.multiplyExact(BYTES, mostPosts));
+    }
 
     void addPost(byte[] post) {
       all.raw(sha.digest(Records.id(post, 0, post.length)), 0, ID_BYTES);

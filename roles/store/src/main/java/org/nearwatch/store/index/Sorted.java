@@ -3,7 +3,6 @@ package org.nearwatch.store.index;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** A pass over docs in the order of some key of theirs. It blocks. */
 abstract class Sorted {

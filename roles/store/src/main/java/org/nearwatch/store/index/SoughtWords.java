@@ -2,10 +2,9 @@ package org.nearwatch.store.index;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -2,12 +2,10 @@ package org.nearwatch.store.index;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.io.Disk;
@@ -29,7 +27,9 @@ final class Tail extends Run {
   /** The docs are in stretches of two to this power, which a sweep passes over whole. */
   private static final int STRETCH_BITS = 6;
 
-  /** A pass fetches so many records at once, so that the misses of the processor's cache overlap. */
+  /**
+   * A pass fetches so many records at once, so that the misses of the processor's cache overlap.
+   */
   private static final int BATCH = 32;
 
   /** They serve one tail after another, since the collector would copy new ones several times. */
@@ -216,7 +216,10 @@ final class Tail extends Run {
         search.words().demands.isEmpty()
             ? new Chains.Cursor[] {own.posts.of(0)}
             : own.postings.of(terms);
-    int last = search.after() == 0 ? -1 : Arrays.binarySearch(keys(Key.POSITION).elements(), 0, size, search.after());
+    int last =
+        search.after() == 0
+            ? -1
+            : Arrays.binarySearch(keys(Key.POSITION).elements(), 0, size, search.after());
     for (Chains.Cursor docs : cursors) {
       docs.skipTo(Math.max(last + 1, ~last));
     }
@@ -296,7 +299,8 @@ final class Tail extends Run {
   }
 
   private Sorted byKey(long[] values) {
-    return inOrder(IntStream.range(0, size).filter(doc -> values[doc] != Key.NONE).toArray(), values);
+    return inOrder(
+        IntStream.range(0, size).filter(doc -> values[doc] != Key.NONE).toArray(), values);
   }
 
   /** It sorts the docs in place, by their values. */

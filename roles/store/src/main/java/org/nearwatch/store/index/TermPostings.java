@@ -1,10 +1,10 @@
 package org.nearwatch.store.index;
 
-import org.nearwatch.core.io.ReadAhead;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.io.ReadAhead;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
@@ -56,7 +56,8 @@ record TermPostings(KeyTable terms, long start, int docs, int @Nullable [] bound
 
     /** How many boxes or postings that is. */
     int count(int level, int first) {
-      return Math.min(level == 0 ? TermTree.LEAF : TermTree.FAN, TermTree.count(size, level) - first);
+      return Math.min(
+          level == 0 ? TermTree.LEAF : TermTree.FAN, TermTree.count(size, level) - first);
     }
 
     private long offsetOf(int level, int item) {

@@ -1,9 +1,9 @@
 package org.nearwatch.store.index;
 
-import org.nearwatch.core.wire.Bytes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.WireWriter;
 
 /**
@@ -78,7 +78,8 @@ final class TermTree {
   }
 
   static int room(int postings) {
-    return postings + (postings > LEAF ? 1 + (int) (depth(postings, top(postings)) / POSTING_BYTES) : 0);
+    return postings
+        + (postings > LEAF ? 1 + (int) (depth(postings, top(postings)) / POSTING_BYTES) : 0);
   }
 
   /** A cell of a box is two to this power wide. */
@@ -120,8 +121,8 @@ final class TermTree {
   }
 
   /** Gives those of the leaves. */
-  private static List<int[]> writeBoxes(int[] entries, int first, int size, Spots spots, BlockWriter out)
-      throws IOException {
+  private static List<int[]> writeBoxes(
+      int[] entries, int first, int size, Spots spots, BlockWriter out) throws IOException {
     List<List<int[]>> levels = new ArrayList<>();
     for (int level = 1; level <= top(size); level++) {
       List<int[]> boxes = new ArrayList<>();

@@ -1,17 +1,16 @@
 package org.nearwatch.store.index;
 
-import org.nearwatch.core.io.ReadAhead;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.io.ReadAhead;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.storage.Stored;
 import org.nearwatch.store.index.TermPostings.Postings;
@@ -298,7 +297,8 @@ final class Walk implements Run.Probe {
 
     private void note(double rank, int kind, int item) {
       if (search.wants(rank)) {
-        leads.add(rank, number, kind, item, /* isWarm= */ !isInFile || (kind != FAN && kind != POSTED));
+        leads.add(
+            rank, number, kind, item, /* isWarm= */ !isInFile || (kind != FAN && kind != POSTED));
       }
     }
 
