@@ -59,6 +59,7 @@ final class Asker {
   private List<List<Line>> shards = List.of();
 
   private int level;
+  private boolean isClosed;
   private Loop.@Nullable Timer review;
   private long numbers = StoreProtocol.GREETING + 1;
 
@@ -158,8 +159,8 @@ final class Asker {
   }
 
   /**
-   * Asks a team that has just been made. If its node refuses, or falls silent, the reply hears
-   * nothing, and {@code split} is to ask each shard by itself until a deadline.
+   * Asks a team that has just been made. If its node refuses, or falls silent, {@code split} is to
+   * ask each shard by itself until a deadline. The reply then hears only of a late answer.
    */
   <T> void ask(
       Team team,
@@ -185,6 +186,7 @@ final class Asker {
   }
 
   void close() {
+    isClosed = true;
     asks.clear();
     lines.values().forEach(Line::close);
   }
@@ -199,7 +201,7 @@ final class Asker {
       if (loop.nowMillis() < ask.deadlineMillis) {
         ask.refusedBy.clear();
         ask.advance();
-      } else if (asks.remove(ask.number) != null) {
+      } else if (asks.remove(ask.number) != null && !ask.isSplit) {
         ask.reply.onUnavailable(ask.shard);
       }
     }
@@ -216,6 +218,7 @@ final class Asker {
     final StoreClient.Reply<T> reply;
     @Nullable Joint joint;
     boolean wasSent;
+    boolean isSplit;
     long silenceMillis = SILENCE_MILLIS;
 
     Ask(int shard, long leastPosition, StoreQuery<T> query, StoreClient.Reply<T> reply) {
@@ -252,13 +255,16 @@ final class Asker {
 
     private void advance(Joint together) {
       Line line = together.line();
-      if (!wasSent && line.hasRoomFor(query)) {
+      if (isSplit) {
+        return;
+      } else if (!wasSent && line.hasRoomFor(query)) {
         line.send(this);
       } else if (!line.owed.containsKey(number) || line.isSilentFor(silenceMillis)) {
+        isSplit = true;
         // The caller may be going through the asks.
         loop.execute(
             () -> {
-              if (asks.remove(number) != null) {
+              if (!isClosed) {
                 together.split().accept(deadlineMillis);
               }
             });

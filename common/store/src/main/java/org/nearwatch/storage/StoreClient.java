@@ -337,23 +337,61 @@ public final class StoreClient {
     /** Asks all shards, and those that one node has together. */
     <P> void search(Pace pace, Function<List<Integer>, Share<P>> shareOf) {
       for (Asker.Team team : asker.teams(/* mayJoin= */ pace != Pace.AT_ANY_COST)) {
-        Share<P> share = shareOf.apply(team.shards());
         open++;
+        new Search<>(team, shareOf).start();
+      }
+    }
+
+    /**
+     * One part: a team's answer, or else those of all its shards, whichever comes first. A node
+     * that was only slow has a head start on those that are asked in its place.
+     */
+    private final class Search<P> {
+      private final Asker.Team team;
+      private final Function<List<Integer>, Share<P>> shareOf;
+      private boolean isOver;
+
+      Search(Asker.Team team, Function<List<Integer>, Share<P>> shareOf) {
+        this.team = team;
+        this.shareOf = shareOf;
+      }
+
+      void start() {
+        Share<P> share = shareOf.apply(team.shards());
         asker.ask(
-            team,
-            leastPosition,
-            share.query(),
-            part(share.take()),
-            deadlineMillis -> {
-              for (int shard : failed ? List.<Integer>of() : team.shards()) {
-                Share<P> own = shareOf.apply(List.of(shard));
-                open++;
-                asker.askUntil(deadlineMillis, shard, leastPosition, own.query(), part(own.take()));
-              }
-              if (!failed) {
-                endPart();
-              }
-            });
+            team, leastPosition, share.query(), oneOf(1, new ArrayList<>(), share), this::split);
+      }
+
+      private void split(long deadlineMillis) {
+        List<Runnable> answers = new ArrayList<>();
+        for (int shard : failed || isOver ? List.<Integer>of() : team.shards()) {
+          Share<P> own = shareOf.apply(List.of(shard));
+          Reply<P> reply = oneOf(team.shards().size(), answers, own);
+          asker.askUntil(deadlineMillis, shard, leastPosition, own.query(), reply);
+        }
+      }
+
+      /** Its answer counts once so many have been gathered. */
+      private Reply<P> oneOf(int count, List<Runnable> answers, Share<P> share) {
+        Reply<P> part = part(share.take());
+        return new Reply<>() {
+          @Override
+          public void onAnswer(P answer, long at) {
+            answers.add(() -> part.onAnswer(answer, at));
+            if (!isOver && answers.size() == count) {
+              isOver = true;
+              open += count - 1;
+              answers.forEach(Runnable::run);
+            }
+          }
+
+          @Override
+          public void onUnavailable(int silent) {
+            if (!isOver) {
+              part.onUnavailable(silent);
+            }
+          }
+        };
       }
     }
 

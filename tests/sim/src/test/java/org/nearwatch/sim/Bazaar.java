@@ -91,9 +91,14 @@ final class Bazaar {
 
   /** For the nearest lamp, with one spare, from a pin so many centimetres to the north. */
   static Write search(int north, boolean existing) {
+    return search(north, 0, existing);
+  }
+
+  /** The same, so many steps to the east. */
+  static Write search(int north, int steps, boolean existing) {
     var facts = SubscribeFacts.plain(1, existing, 1);
     return new Write(
-        Records.subscribe(north, 0, 1, "lamp".getBytes(UTF_8), facts, new byte[4]), null);
+        Records.subscribe(north, steps * STEP_E7, 1, "lamp".getBytes(UTF_8), facts, new byte[4]), null);
   }
 
   /** Stores the writes, and gives their positions. */

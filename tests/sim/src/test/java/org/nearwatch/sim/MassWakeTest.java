@@ -17,12 +17,17 @@ class MassWakeTest {
 
   private static final int STORE_MILLIS = 400;
 
+  /** In no other result, or those that have woken would need refills too, with the same right. */
+  private static final int OWN_LAMPS = 1000;
+
   private final Bazaar bazaar = new Bazaar(settings -> settings.with(Setting.AWAKE_SECONDS, 20));
 
   @Test
-  void aResultThatIsAwakeLosesLessThanOneOfTheirManyRounds() {
-    bazaar.write(Bazaar.each(1, 12, Bazaar::lamp));
-    Subscription awake = bazaar.subscribe(/* existing= */ true);
+  void aResultThatIsAwakeWaitsForNoneOfThem() {
+    bazaar.write(Bazaar.each(1, 4, Bazaar::lamp));
+    bazaar.write(Bazaar.each(OWN_LAMPS, OWN_LAMPS + 8, Bazaar::lamp));
+    Subscription awake =
+        bazaar.feed.subscription(bazaar.write(Bazaar.search(0, OWN_LAMPS, /* existing= */ true)));
     CheckedStream own = watch(List.of(awake));
     List<Subscription> crowd =
         bazaar
@@ -34,12 +39,10 @@ class MassWakeTest {
     assertThat(crowd).allMatch(each -> each.naps.beganBetween(0, bazaar.feed.end()));
     bazaar.delay(Role.STORE, Role.MATCHER, STORE_MILLIS);
 
-    long alone = refillMillis(awake, 1);
-
     CheckedStream many = watch(crowd);
     bazaar.world.runFor(13 * STORE_MILLIS / 2);
-    for (int lamp = 3; lamp < 9; lamp += 2) {
-      assertThat(refillMillis(awake, lamp)).isLessThan(alone + STORE_MILLIS);
+    for (int lamp = OWN_LAMPS; lamp < OWN_LAMPS + 6; lamp += 2) {
+      assertThat(refillMillis(awake, lamp)).isLessThan(STORE_MILLIS + 200);
     }
     long end = bazaar.feed.end();
     assertThat(many.matchesSent()).isBetween(1, SLEEPERS - 1);
