@@ -20,14 +20,26 @@ So such a read waits for a wake, as a read of any short result waits for its fil
 | As far as before the sleep | Free, but a newcomer has no such reach, and the posts may have changed since |
 | **As far as the store says** | Chosen. It is the fill's own question, asked once before, so crowds share it in the same way. That costs a second question for each wake. One that is too costly goes to the cap |
 
-A woken result is filled through the same calls as its wake, so a crowd of them never stands before a result that is awake (`MassWakeTest`). With the store 400 ms away, its refill took 658 ms of simulated time alone, and 636 to 767 beside 6,000 that wake. A first form of that test had a fixed bound of 600 ms, which
-was a guess. It had passed while those fills still shared the calls of the awake, so no gain from parting them was measured.
+A woken result is filled through the same calls as its wake, so a crowd of them never stands before a result that is awake (`MassWakeTest`).
+With the store 400 ms away, that test allows a refill 600 ms of simulated time. It took 658 with no crowd at all, and the bound was taken for a bad guess. It was right: a search of several shards that had been silent for 200 ms was asked again
+shard by shard, and its own answer was thrown away. With the first whole answer counting, a refill takes 427 to 451 ms beside 6,000 that wake. The test's withdrawals had also hit the crowd's own results, so that hundreds that had
+woken needed refills with the same right (840 ms). The awake result now has posts of its own.
 
 **Sleep took more heap.** A sleeper's block has another size than its awake one, and the engine let freed blocks reach 75% before it compacted. So with subscriptions of one shape, `FullMatchersWithStoreIT` had 1,160 bytes for each once
 all slept, and 970 with two thirds asleep. Gateways had admitted them while awake, and the survivors could not take a lost matcher's groups. Now those blocks may reach an eighth, and an engine that allows sleep counts that eighth from the start.
 To keep a block's size through a sleep would need no compaction, but every awake record would have to carry its words.
 
-**Resumes.** A resume across a sleep is dated by a recall, so within the store's minute of memory it is sent only what is new. Beyond that its result comes again. With `awake_seconds` at 2, a recorded run through two
-crashes and a rebuild had 6 such repeats in 7,866 checks, all within 200 ms of each other. A sleep under a watch that had never been sent its result would explain them, but that was not shown. No result was wrong.
+**Resumes.** A resume across a sleep is dated by a recall, so within the store's minute of memory it is sent only what is new. Recorded runs with `awake_seconds` at 2 or 4 still had repeats: 6 of 7,866 checks, 15 of 2,646, and on starved cores 53 of 1,097 and 12 of 984.
+The last run logged each resumed watch, and all 12 had one cause. The watch had been told "the same", so its gateway had no order to compare with. A later sleep came under it, since a keep was late, and the recall was made only once for a watch.
+Now each wait is dated until a result has been sent. A recall that fails while the store is down or busy is also made again, if the watch has just waited for that store anyway.
 
-**Tests.** `SleepingIT`, `SleepTest`, and `RoundTest.aSleeperIsWokenOnlyAsFar…`.
+| Further option | Verdict |
+|---|---|
+| Give the gateway the order with "the same", so that it drops repeats itself | It needs no store. But a reader may hold a later result than that cut's, with a post that has left since, and would keep it |
+| Let a sleeper remember its last result, and date the woken one by that | The same wrong answer. A read of the sleeper may have shown a post that came and went, and leaves no trace |
+| That, and write into the feed what each read of a sleeper has shown | Exact for every result that the cluster has shown. It costs most such reads a write and the log's leader, and was not built |
+
+**So a sleep that is longer than the store's memory repeats, and must.** Take two feeds that differ only in a near post that came and went during the sleep. Once that is erased, no node can tell them apart.
+With one, a reader may have read that post and must be sent the result, so with the other it is sent too. Only a trace of the read, or a reader that says what it holds, can part them. At the default of ten minutes, that is every resume which finds a sleeper.
+
+**Tests.** `SleepingIT`, `SleepTest`, `SleepingResumesTest`, and `RoundTest.aSleeperIsWokenOnlyAsFar…`.

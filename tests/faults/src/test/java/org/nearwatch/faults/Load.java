@@ -21,10 +21,6 @@ final class Load implements AutoCloseable {
   private static final int PARTS = 3;
   private static final long SEED = 1;
 
-  /** A resume may repeat a result that has slept, and no client can tell whether it has. */
-  private static final List<Promises> OF_THE_AWAKE =
-      List.of(Promises.ALL_CHANGES_MISS_NOTHING, Promises.RESUMES_SEND_ONLY_NEWS);
-
   final Recorder recorder;
   final RandomGateways gateways;
   final RunHistory history;
@@ -49,7 +45,7 @@ final class Load implements AutoCloseable {
 
   private Load(Cluster cluster, int postsPerSecond, int surge, int parts) throws Exception {
     promises =
-        Promises.ALWAYS.stream().filter(each -> parts > 0 || !OF_THE_AWAKE.contains(each)).toList();
+        Promises.ALWAYS.stream().filter(each -> parts > 0 || each != Promises.ALL_CHANGES_MISS_NOTHING).toList();
     gateways = cluster.connect();
     recorder = new Recorder(gateways, SEED);
     history = recorder.history();

@@ -37,7 +37,7 @@ final class FrameWriter {
     SHORT,
     /**
      * Nothing was written, for want of the bodies in {@link #missing}, or as it {@link
-     * #metOverdue}.
+     * #metOverdue}, or as a change {@link Recalls#lacksDates}.
      */
     COLD
   }
@@ -147,7 +147,13 @@ final class FrameWriter {
       mark(DeliveryProtocol.OTHER, request, before);
       return Outcome.GONE;
     }
-    if (!isChange) {
+    if (isChange && request.has(DeliveryProtocol.UNSEEN)) {
+      // The store's past is short, so it is asked for no more of it than is needed.
+      request.known = Math.max(request.known, before);
+      if (Recalls.lacksDates(request, view)) {
+        return Outcome.COLD;
+      }
+    } else if (!isChange) {
       request.copy.recalls.dateIfUnseen(request, view);
       Recalls.Recall recall = request.copy.recalls.next(request);
       if (recall != null) {
@@ -165,6 +171,7 @@ final class FrameWriter {
       // The store cannot tell its past, so the read wakes the result as a watch would.
     }
     if (view.isShort()) {
+      request.wasShort = true;
       if (isChange || request.isRead) {
         hold(request, before);
       }

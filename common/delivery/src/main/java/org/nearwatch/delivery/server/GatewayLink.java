@@ -31,7 +31,7 @@ import org.nearwatch.delivery.server.Request.State;
  */
 final class GatewayLink {
   /** A request whose body is not to be had, or not to be sent, tries again this often. */
-  private static final long RETRY_MILLIS = 250;
+  static final long RETRY_MILLIS = 250;
 
   private static final Long2ObjectFunction<byte[]> NOTHING_FETCHED = Long2ObjectMaps.emptyMap();
 

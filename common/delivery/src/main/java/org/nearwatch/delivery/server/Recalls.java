@@ -93,21 +93,31 @@ final class Recalls {
       Recall recall = begin(watch);
       loop.schedule(PATIENCE_MILLIS, () -> end(watch, recall));
       if (view.isShort()) {
-        ask(watch, recall, view);
+        ask(watch, recall, question(watch, recall, view), /* insists= */ false);
       } else {
         recall.result = view.result();
       }
     }
   }
 
-  /** Recalls a whole result, once, if its reader may have held what its dates call news. */
+  /** Recalls a whole result, once for each wait, if it {@link #lacksDates}. */
   void dateIfUnseen(Request watch, SubscriptionView view) {
-    if (watch.has(DeliveryProtocol.UNSEEN) && !view.isShort()) {
-      watch.flags &= ~DeliveryProtocol.UNSEEN;
-      if (view.lostAt() > watch.known && mayHaveWaited(view, watch.known)) {
-        ask(watch, begin(watch), view);
-      }
+    if (lacksDates(watch, view)) {
+      watch.datedThrough = view.lostAt();
+      Recall recall = begin(watch);
+      ask(watch, recall, question(watch, recall, view), /* insists= */ watch.wasShort);
     }
+  }
+
+  /**
+   * Whether a reader may have held what the dates of a whole result call news. Its gateway cannot
+   * tell until it has been sent an order, which may be many sleeps after the resume.
+   */
+  static boolean lacksDates(Request watch, SubscriptionView view) {
+    return watch.has(DeliveryProtocol.UNSEEN)
+        && !view.isShort()
+        && view.lostAt() > Math.max(watch.known, watch.datedThrough)
+        && mayHaveWaited(view, watch.known);
   }
 
   /** A fill that found nothing has left no match to tell of it. */
@@ -133,12 +143,22 @@ final class Recalls {
         view.result());
   }
 
-  private void ask(Request watch, Recall recall, SubscriptionView view) {
+  /** A watch that has just waited for the store {@code insists}, while that is down or busy. */
+  private void ask(Request watch, Recall recall, Retrospect question, boolean insists) {
     hindsight.recall(
-        question(watch, recall, view),
+        question,
         result -> {
           recall.result = result;
-          if (result == null) {
+          if (result == null && insists && !hindsight.isPrompt()) {
+            loop.schedule(
+                GatewayLink.RETRY_MILLIS,
+                () -> {
+                  ArrayDeque<Recall> recalls = waiting.get(watch);
+                  if (recalls != null && recalls.contains(recall)) {
+                    ask(watch, recall, question, insists);
+                  }
+                });
+          } else if (result == null) {
             end(watch, recall);
           } else if (recall.equals(next(watch))) {
             watch.copy.relieve(watch);

@@ -63,6 +63,12 @@ final class Request implements WarmedMap.Value {
   /** This copy has given it a present result. */
   boolean wasCurrent;
 
+  /** It has found its result short. */
+  boolean wasShort;
+
+  /** The store has been asked to date the waits that ended by this position. */
+  long datedThrough;
+
   /** It came here because another copy had failed. */
   boolean isInherited;
 
@@ -134,6 +140,7 @@ final class Request implements WarmedMap.Value {
   void sent(long changedAt) {
     known = changedAt;
     hasOrder = true;
+    flags &= ~DeliveryProtocol.UNSEEN;
     if (!has(DeliveryProtocol.KEEPS_NO_BODIES)) {
       flags &= ~DeliveryProtocol.ALL_BODIES;
     }
