@@ -66,14 +66,26 @@ The promise is that no post leaves early, and none late while the cluster is hea
 
 ### A shard that has stopped
 
-A shard stops if it cannot apply the feed on any node, and then erases nothing (`soTheyAreIfItHasLostItsLastLine`).
+A shard stopped if it could not apply the feed on any node, and then erased nothing (`soTheyAreIfItHasLostItsLastLine`).
 
 No design can erase in every such case. Only the checkpoint says which docs are removed, and the feed before it is trimmed. If it is lost everywhere, removed and live records look alike, so erasing one risks the only copy of the other.
 
 That proof does not cover three lesser cases, in which a record is lost on every node together with one of these: its segment's last line, both places that give its position, or its key if it is a renewal or a revision.
-The copy then cannot tell which doc a removal ends. Erasing there is possible, and was not built. It would need:
+The copy then cannot tell which doc a removal ends. These were weighed by argument.
 
-- A checkpoint that names stretches of the feed of which the copy knows nothing, and takes each removal out of them.
-- A copy that applies the feed, and yet answers no question, no lookup, and no comparison of digests, since the lost docs may be anything. So it would erase, and still not serve.
-- Fetches, backups and spares that heed those stretches, though every block is sound. That was turned down above as the likeliest way to lose a record.
-- A new way back. Today the log keeps the feed, so an old folder catches up and the shard is whole again. That feed has the removed posts' words, so it would have to go.
+| option | verdict |
+|---|---|
+| Write the last line twice | It makes one case rarer, and ends none |
+| Holes of unknown kind or position | Every search, lookup, rewrite, fetch and spare would have to heed them, and a hole that may be anything blocks nearly every answer anyway |
+| **Blanks: leave those records out, and name their positions in the checkpoint** | Chosen. All segments are sound, so merges and erasure are as ever. The copy answers nothing, as before |
+
+I had feared that fetches, backups and spares must heed the blanks. They need not: such a copy is offered to nobody, just like the stopped one, and only an excerpt has to leave them out of what it vouches for.
+
+- A renewal or revision of a blank is kept, or the post would expire early once it was borrowed. One that is borrowed may have been replaced meanwhile, or have outlived its post, so the mend ends those.
+- Nothing becomes a blank while a read may yet succeed, or if the next segment could not be read when the bounds were worked out.
+- A copy that still runs is left so until its erasing is due, since it serves what it can.
+- **The price:** the log is trimmed. Any old folder still lends a record whose position is known. But where a position is lost, only a copy that is no older than the checkpoint can say what is live, such as a holder that was down.
+
+**Still not covered:** a segment that has lost both its last line and the end of its rows. Its records cannot be told apart, and most of them are sound, live and nowhere else, so it is left as it is.
+
+The tests found one more gap. A small segment's table of positions lies in the block of its last line, and its rows were believed only if some entry of that table confirmed them.

@@ -12,6 +12,7 @@ import org.nearwatch.feed.History;
 import org.nearwatch.replica.Frames;
 import org.nearwatch.replica.MarkFile;
 import org.nearwatch.replica.Space;
+import org.nearwatch.store.index.Blanks;
 import org.nearwatch.store.index.Image;
 import org.nearwatch.store.index.Wreck;
 
@@ -94,7 +95,11 @@ record ShardCheckpoint(
    */
   void save(Disk disk, String name) throws IOException {
     disk.syncNames();
-    WireWriter frame = MarkFile.frame(FORMAT, write(new WireWriter()));
+    WireWriter content = write(new WireWriter());
+    if (image.blanks().areAny()) {
+      image.blanks().write(content);
+    }
+    WireWriter frame = MarkFile.frame(FORMAT, content);
     Space.write(disk, name, frame.toBytes(), frame.array(), frame.size(), Space.Margin.NONE);
   }
 
@@ -103,7 +108,8 @@ record ShardCheckpoint(
     try (DiskFile file = disk.open(name)) {
       WireReader in = eitherFrame(file);
       FORMAT.expect(in);
-      return read(shard, in);
+      ShardCheckpoint read = read(shard, in);
+      return in.hasMore() ? read.with(read.image.with(Blanks.read(in))) : read;
     } catch (MalformedException e) {
       throw new IOException(name + " is damaged: " + e.getMessage(), e);
     }

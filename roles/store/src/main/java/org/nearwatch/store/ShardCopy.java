@@ -206,7 +206,7 @@ final class ShardCopy {
   /** That, if damage is all that is wrong with the copy. */
   @Nullable ShardCheckpoint mendable() {
     ShardCheckpoint durable = checkpoint();
-    boolean damaged = open == null ? phase.hasFailed() : open.upkeep().isDamaged();
+    boolean damaged = open == null ? phase.hasFailed() : open.upkeep().isDamaged() || hasBlanks();
     return damaged && durable != null && leastPosition <= durable.position() ? durable : null;
   }
 
@@ -222,7 +222,8 @@ final class ShardCopy {
       List<ShardCheckpoint> later) {
     ShardCheckpoint durable = shelf.durable();
     if (durable == null
-        || Collections.disjoint(durable.image().files(), replaced)
+        || (Collections.disjoint(durable.image().files(), replaced)
+            && !(durable.image().blanks().areAny() && mendable() != null))
         || !custody.losesNothingTo(mended)) {
       return false;
     }
@@ -234,7 +235,20 @@ final class ShardCopy {
   }
 
   private boolean isUnsound(Open contents) {
-    return contents.upkeep().isDamaged() || leastPosition > position;
+    return contents.upkeep().isDamaged() || leastPosition > position || hasBlanks();
+  }
+
+  /** Its checkpoint counts too, since that is what others would be given. */
+  boolean hasBlanks() {
+    ShardCheckpoint durable = shelf.durable();
+    return open != null
+        && (open.contents().blanks().areAny()
+            || (durable != null && open.upkeep().hasCheckpoint(trail) && durable.image().blanks().areAny()));
+  }
+
+  /** Whether it cannot follow the feed, or erase, for as long as its damage stays as it is. */
+  boolean isHeldUpByDamage() {
+    return phase.hasFailed() || has(contents -> contents.keepsGoneDocs(shop::isOld));
   }
 
   /** Whether it has crossed a leap otherwise than the chosen copy did. */
@@ -286,6 +300,10 @@ final class ShardCopy {
     if (open == null) {
       return lack;
     }
+    if (open.contents().blanks().areAny()) {
+      return "no node can read the records at positions %s, or tell enough of them to answer"
+          .formatted(open.contents().blanks().all());
+    }
     if (!scars().isEmpty()) {
       return "no node can read the records at positions "
           + scars().stream()
@@ -307,11 +325,16 @@ final class ShardCopy {
 
   /** That, or else one whose only flaws are its {@link #scars}. */
   @Nullable ShardCheckpoint bestCheckpoint() {
+    return hasBlanks() ? null : checkpointToGoOnFrom();
+  }
+
+  /** That, though it may have blanks. */
+  private @Nullable ShardCheckpoint checkpointToGoOnFrom() {
     return open != null
-            && !scars().isEmpty()
+            && (open.upkeep().isDamaged() ? !scars().isEmpty() : hasBlanks())
             && open.upkeep().hasCheckpoint(trail)
             && phase.isVouched()
-            && mayAnswer()
+            && isOfTheChoice()
             && leastPosition <= position
         ? shelf.durable()
         : soundCheckpoint();
@@ -353,7 +376,7 @@ final class ShardCopy {
 
   /** Through where the log may trim the feed, for all this copy needs. */
   long promise() {
-    ShardCheckpoint best = bestCheckpoint();
+    ShardCheckpoint best = checkpointToGoOnFrom();
     promisedPosition = (best == null || isBeingMended) ? promisedPosition : best.position();
     return best == null ? 0 : promisedPosition;
   }
@@ -451,6 +474,10 @@ final class ShardCopy {
   }
 
   private boolean mayAnswer() {
+    return isOfTheChoice() && !hasBlanks();
+  }
+
+  private boolean isOfTheChoice() {
     return isSettled()
         && unproven.isEmpty()
         && trail.name() == choice().trail()
@@ -726,10 +753,13 @@ final class ShardCopy {
           return;
         }
       }
-      if (unproven.isEmpty() && shedLostSubscribes()) {
+      if (unproven.isEmpty() && shedLostSubscribes() && !open.contents().blanks().areAny()) {
         comparison.note(
             new Comparison.Mark(position, checksum, trail.name(), open.contents().digest()),
             tick.wallMillis());
+      }
+      if (hasBlanks() && !open.contents().blanks().areAny()) {
+        open.upkeep().saveSoon();
       }
       open.upkeep().run(position, checksum, trail, ancestry);
     }

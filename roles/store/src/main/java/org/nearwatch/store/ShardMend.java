@@ -1,11 +1,13 @@
 package org.nearwatch.store;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.LinkHandler;
@@ -13,6 +15,8 @@ import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Losses;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.feed.History;
+import org.nearwatch.storage.Stored;
+import org.nearwatch.store.index.Blanks;
 import org.nearwatch.store.index.Contents;
 import org.nearwatch.store.index.Excerpt;
 import org.nearwatch.store.index.Image;
@@ -26,7 +30,8 @@ import org.slf4j.LoggerFactory;
 /**
  * One try to make a damaged copy whole, when no node has a sound one to fetch. It writes each
  * damaged segment of the checkpoint anew, from what is left of it, the other copies and the feed.
- * One that it cannot complete stays, with a {@link Scar} and what it has borrowed. The copy then
+ * One that it cannot complete stays, with a {@link Scar} and what it has borrowed. If not even that
+ * lets the copy go on, it is written without what it lacks, which become {@link Blanks}. The copy then
  * follows the feed again from that checkpoint. See journal/store-mending.md.
  */
 final class ShardMend {
@@ -71,7 +76,18 @@ final class ShardMend {
   private int vainAsks;
   private boolean gaveUp;
 
-  /** Whether the log has said that it lacks all that the present patch does. */
+  /** Those of the segments so far. */
+  private Blanks blanks = Blanks.NONE;
+
+  /** The renewals and revisions that have come back from blanks. */
+  private final List<Stored> notes = new ArrayList<>();
+
+  private boolean hasFilledBlanks;
+
+  /** Whether the present patch is only for blanks, and so need replace no segment. */
+  private boolean isForBlanks;
+
+  /** Whether the log has said that it lacks all that the present patch can name. */
   private boolean feedLacksIt;
 
   /** It takes the place of the node's one merge, and as much heap. */
@@ -105,23 +121,44 @@ final class ShardMend {
 
   private void examineNext() {
     int part = nextPart++;
-    if (part == from.image().parts().size()) {
+    int count = from.image().parts().size();
+    if (part == count && blanksThrough(from.position()).areAny()) {
+      isForBlanks = true;
+      askFeed(wreck.lastPatch(coveredThrough));
+      return;
+    } else if (part >= count) {
       finish();
       return;
     }
     chore(
         () -> wreck.endIfSound(part, coveredThrough),
         end -> {
-          Image.Part old = from.image().parts().get(part);
-          if (end.isPresent()) {
+          isForBlanks = end.isPresent();
+          if (end.isPresent() && !blanksThrough(end.getAsLong()).areAny()) {
             coveredThrough = end.getAsLong();
-            parts.add(old);
+            parts.add(from.image().parts().get(part));
             examineNext();
           } else {
-            damaged.add(old.file());
-            chore(() -> wreck.patch(part, coveredThrough), this::askFeed);
+            chore(() -> patch(part), this::askFeed);
           }
         });
+  }
+
+  private Patch patch(int part) throws IOException {
+    if (blanks.areAny() && wreck.isReachedBy(part, blanks)) {
+      throw new IOException("a segment could not be read when its neighbour was");
+    }
+    return wreck.patch(part, coveredThrough);
+  }
+
+  /** Those of the checkpoint that no part so far covers. */
+  private Blanks blanksThrough(long position) {
+    return from.image().blanks().within(coveredThrough + 1, position);
+  }
+
+  /** Null once all have been examined. */
+  private Image.@Nullable Part presentPart() {
+    return nextPart > from.image().parts().size() ? null : from.image().parts().get(nextPart - 1);
   }
 
   private void askFeed(Patch patch) {
@@ -130,7 +167,7 @@ final class ShardMend {
             from.ancestry().runs(),
             patch,
             answered -> {
-              feedLacksIt = answered && patch.namesAll();
+              feedLacksIt = answered;
               vainAsks = 0;
               complete(patch);
             })
@@ -139,14 +176,17 @@ final class ShardMend {
 
   private void complete(Patch patch) {
     if (patch.lacking().isEmpty()) {
-      coveredThrough = Math.max(coveredThrough, patch.last());
-      write(patch);
+      replaceBy(patch);
     } else if (patch.wanted().isEmpty()) {
       LOG.warn(
           "cannot mend shard {} yet: no store node that is up can read positions {}",
           copy.shard,
           patch.lacking());
-      chore(() -> wreck.endIfOpens(nextPart - 1, coveredThrough), last -> leave(patch, last));
+      if (presentPart() == null) {
+        replaceBy(patch);
+      } else {
+        chore(() -> wreck.endIfOpens(nextPart - 1, coveredThrough), last -> judge(patch, last));
+      }
     } else if (vainAsks >= ROUNDS * lenders.size()) {
       chore(() -> wreck.corrected().excerpt(patch.wanted()), own -> takeCorrected(patch, own));
     } else {
@@ -165,6 +205,46 @@ final class ShardMend {
     complete(patch);
   }
 
+  /** A copy with blanks answers nothing, so they are the last resort. */
+  private void judge(Patch patch, OptionalLong last) {
+    int part = nextPart - 1;
+    boolean hadBlanks = blanksThrough(patch.last()).areAny();
+    boolean canScar = last.isPresent() && patch.namesAll() && !hadBlanks;
+    boolean mayBlank =
+        (feedLacksIt || isForBlanks)
+            && shop.env.level().current() >= Blanks.LEVEL
+            && (canScar ? copy.phase().hasFailed() : hadBlanks || copy.isHeldUpByDamage());
+    chore(
+        () -> mayBlank && wreck.canLeaveBlanks(part, patch) && (!canScar || wreck.hasLostAKey(part, patch)),
+        leavesBlanks -> {
+          if (leavesBlanks) {
+            replaceBy(patch);
+          } else {
+            leave(patch, canScar ? last : OptionalLong.empty());
+          }
+        });
+  }
+
+  /** Puts what a patch has in the place of the present segment, unless that would change nothing. */
+  private void replaceBy(Patch patch) {
+    Blanks old = blanksThrough(patch.last());
+    Blanks left = patch.blanks();
+    Image.Part part = presentPart();
+    blanks = blanks.and(left);
+    coveredThrough = Math.max(coveredThrough, patch.last());
+    if (isForBlanks
+        && left.named().size() == old.named().size()
+        && left.doubted().size() == old.doubted().size()) {
+      Optional.ofNullable(part).ifPresent(parts::add);
+      examineNext();
+      return;
+    }
+    hasFilledBlanks |= isForBlanks;
+    notes.addAll(patch.notesAt(old));
+    Optional.ofNullable(part).map(Image.Part::file).ifPresent(damaged::add);
+    write(patch);
+  }
+
   private void leave(Patch patch, OptionalLong last) {
     Image.Part old = from.image().parts().get(nextPart - 1);
     Image.Part grafted = wreck.grafted(nextPart - 1, patch);
@@ -175,8 +255,8 @@ final class ShardMend {
       giveUp();
       return;
     }
-    if (grafted.grafts().size() == old.grafts().size()) {
-      damaged.removeLast();
+    if (grafted.grafts().size() > old.grafts().size()) {
+      damaged.add(old.file());
     }
     coveredThrough = last.getAsLong();
     chore(
@@ -242,14 +322,14 @@ final class ShardMend {
   }
 
   private void finish() {
-    if (damaged.isEmpty()) {
+    if (damaged.isEmpty() && !hasFilledBlanks) {
       copy.noteScars(scars, beganMillis);
       end();
       return;
     }
-    Image image = new Image(0, 0, from.image().superseded(), List.copyOf(parts), 0);
+    Image image = new Image(0, 0, from.image().superseded(), List.copyOf(parts), 0, blanks);
     chore(
-        () -> Contents.open(copy.shard, image, shop.env.disk()),
+        () -> open(image),
         contents -> {
           if (copy.takeMended(from.with(image), contents, damaged, trusted)) {
             LOG.info("mended {} segments of shard {}", damaged.size(), copy.shard);
@@ -259,6 +339,19 @@ final class ShardMend {
           }
           end();
         });
+  }
+
+  private Contents open(Image image) throws IOException {
+    Contents contents = Contents.open(copy.shard, image, shop.env.disk());
+    try {
+      for (Stored note : notes) {
+        contents.settle(note.record());
+      }
+    } catch (IOException e) {
+      contents.close();
+      throw e;
+    }
+    return contents;
   }
 
   private <T> void chore(Loop.Work<T> work, Consumer<T> then) {

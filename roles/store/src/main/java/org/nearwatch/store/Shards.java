@@ -229,7 +229,7 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
     ShardMend.Result last = mends.get(copy.shard);
     return copy.mendable() == null
         || copy.isPassedOver()
-        || (last != null && (last.gaveUp() || copy.phase().hasFailed()));
+        || (last != null && (last.gaveUp() || copy.phase().hasFailed() || copy.hasBlanks()));
   }
 
   @Override

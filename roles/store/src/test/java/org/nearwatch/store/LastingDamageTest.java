@@ -352,9 +352,6 @@ class LastingDamageTest {
   }
 
   @Test
-  @KnownBug(
-      value = "a shard that cannot apply the feed keeps its files, and the log that feed",
-      failsWith = "[removed posts in the files]")
   void soTheyAreIfItHasLostItsLastLine() throws IOException {
     damageTheOnlyCopy();
     List<Long> readable = readablePositions();
@@ -407,7 +404,7 @@ class LastingDamageTest {
 
   @Test
   @KnownBug(
-      value = "a segment that lacks a record cannot be written anew, so its index is never mended",
+      value = "with no last line nothing is known of an unreadable record, so any answer may lack it",
       failsWith = "[live shards]")
   void aSegmentThatHasAlsoLostItsLastLineStopsNothingElse() {
     damageTheOnlyCopy();

@@ -56,6 +56,7 @@ public final class Contents {
   private long posts;
   private long subscribes;
   private long digest;
+  private Blanks blanks;
   private Losses losses = Losses.NONE;
   private Consumer<IOException> onDamage = _ -> {};
   private LongPredicate isScarred = _ -> false;
@@ -67,6 +68,7 @@ public final class Contents {
     posts = image.posts();
     subscribes = image.subscribes();
     digest = image.digest();
+    blanks = image.blanks();
     superseded = new LongAVLTreeSet(image.superseded());
     runs.add(tail);
   }
@@ -255,15 +257,39 @@ public final class Contents {
   public void renew(long position, byte[] renewal) throws IOException {
     long post = Renewal.post(renewal, 0);
     Renewals.Found older = renewals.of(post);
-    for (Run run : runs) {
-      int doc = run.find(post);
-      if (doc >= 0 && run.states.isLive(doc) && run.kind(doc) == Records.POST) {
-        run.states.renewed.set(doc);
-        addBeside(position, renewal);
-        break;
-      }
+    Doc live = liveAt(post);
+    if (live != null && live.run.kind(live.number) == Records.POST) {
+      live.run.states.renewed.set(live.number);
+      addBeside(position, renewal);
+    } else if (blanks.meet(post, post)) {
+      addBeside(position, renewal);
     }
     end(older);
+  }
+
+  private @Nullable Doc liveAt(long position) throws IOException {
+    for (Run run : runs) {
+      int doc = run.find(position);
+      if (doc >= 0 && run.states.isLive(doc)) {
+        return new Doc(run, doc);
+      }
+    }
+    return null;
+  }
+
+  public Blanks blanks() {
+    return blanks;
+  }
+
+  /**
+   * Ends a renewal or a revision that has come back from a blank, if it was replaced meanwhile, or
+   * what it was for has left.
+   */
+  public void settle(byte[] note) throws IOException {
+    long subject = note[0] == Records.REVISE ? Records.target(note, 0) : Renewal.post(note, 0);
+    List<Renewals.Found> all = renewals.allOf(subject);
+    boolean stands = liveAt(subject) != null || blanks.meet(subject, subject);
+    all.stream().limit(Math.max(0, all.size() - (stands ? 1 : 0))).forEach(this::end);
   }
 
   private void end(Renewals.@Nullable Found renewal) {
@@ -299,6 +325,7 @@ public final class Contents {
         }
       }
     }
+    blanks = blanks.without(position);
   }
 
   /** Removes the subscribe that an unsubscribe names. */
@@ -339,7 +366,7 @@ public final class Contents {
             || (Records.key(record, 0, key.position()).equals(key) && test.test(record));
       }
     }
-    return false;
+    return blanks.meet(key.position(), key.position());
   }
 
   private void count(byte kind, long position, int change) {
@@ -589,6 +616,7 @@ public final class Contents {
     private final long postsThen = posts;
     private final long subscribesThen = subscribes;
     private final long digestThen = digest;
+    private final Blanks blanksThen = blanks;
     private final long[] supersededThen = superseded.toLongArray();
     private final Rewrite segments = rewriteOf(List.copyOf(segments(runs)));
     private final Rewrite tails;
@@ -611,7 +639,7 @@ public final class Contents {
       if (tails.segment != null) {
         parts.add(new Image.Part(tails.segment, tails.carried));
       }
-      return new Image(postsThen, subscribesThen, supersededThen, List.copyOf(parts), digestThen);
+      return new Image(postsThen, subscribesThen, supersededThen, List.copyOf(parts), digestThen, blanksThen);
     }
   }
 

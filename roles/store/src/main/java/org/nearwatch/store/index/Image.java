@@ -14,9 +14,15 @@ import org.nearwatch.core.wire.WireWriter;
  * @param parts the segments, oldest first
  * @param digest see {@link Contents#digest}. It comes last, where 0.4.0 neither reads nor writes
  *     it, and is 0 if it has to be worked out
+ * @param blanks an image that has some is never sent, so only a checkpoint's file has them, after the grafts
  */
-public record Image(long posts, long subscribes, long[] superseded, List<Part> parts, long digest) {
+public record Image(
+    long posts, long subscribes, long[] superseded, List<Part> parts, long digest, Blanks blanks) {
   public static final Image EMPTY = new Image(0, 0, new long[0], List.of(), 0);
+
+  public Image(long posts, long subscribes, long[] superseded, List<Part> parts, long digest) {
+    this(posts, subscribes, superseded, parts, digest, Blanks.NONE);
+  }
 
   /**
    * A segment, and the states of its docs at two bits each.
@@ -48,7 +54,11 @@ public record Image(long posts, long subscribes, long[] superseded, List<Part> p
   }
 
   private Image withEach(UnaryOperator<Part> change) {
-    return new Image(posts, subscribes, superseded, parts.stream().map(change).toList(), digest);
+    return new Image(posts, subscribes, superseded, parts.stream().map(change).toList(), digest, blanks);
+  }
+
+  public Image with(Blanks others) {
+    return new Image(posts, subscribes, superseded, parts, digest, others);
   }
 
   public void write(WireWriter out) {
@@ -62,7 +72,7 @@ public record Image(long posts, long subscribes, long[] superseded, List<Part> p
       long[] renewed = part.renewed.toLongArray();
       out.longs(renewed, renewed.length);
     }
-    if (parts.stream().anyMatch(part -> part.grafts.size() > 0)) {
+    if (blanks.areAny() || parts.stream().anyMatch(part -> part.grafts.size() > 0)) {
       parts.forEach(part -> part.grafts.write(out));
     }
   }

@@ -11,6 +11,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import org.nearwatch.core.io.Disk;
+import org.nearwatch.core.record.Records;
 import org.nearwatch.storage.Stored;
 
 /** The live docs of a damaged segment, while they are gathered. One thread has it at a time. */
@@ -45,6 +46,32 @@ public final class Patch {
   /** There may be live docs of which it knows nothing, from this position on. */
   void doubt(long first) {
     wanted.add(first, last);
+  }
+
+  /** Takes over the blanks that lie in its stretch of the feed, before it has any doc. */
+  void inherit(Blanks blanks) {
+    Stretches doubted = blanks.doubted().within(1, last);
+    doubted.removeAll(wanted);
+    wanted.addAll(doubted);
+    blanks.named().stream().forEach(position -> add(new Stored(position, new byte[0])));
+  }
+
+  /** What it lacks, as it would be left out. */
+  public Blanks blanks() {
+    Stretches named = new Stretches();
+    unread.forEach(position -> named.add(position, position));
+    Stretches doubted = wanted.within(1, last);
+    doubted.removeAll(named);
+    return new Blanks(named, doubted);
+  }
+
+  /** The renewals and revisions that it has at some positions. */
+  public List<Stored> notesAt(Blanks positions) {
+    return records.long2ObjectEntrySet().stream()
+        .filter(each -> positions.meet(each.getLongKey(), each.getLongKey()))
+        .filter(each -> Run.kindOf(each.getValue(), 0) == Records.NOTE)
+        .map(each -> new Stored(each.getLongKey(), each.getValue()))
+        .toList();
   }
 
   /** The doc is live. Its record is wanted if it is empty. */
@@ -132,6 +159,10 @@ public final class Patch {
     unread.removeIf((long position) -> later.complete().has(position));
     later.live().stream().filter(doc -> later.complete().has(doc.position())).forEach(this::add);
     return wanted.size() - unread.size() < before || unread.size() < unreadBefore;
+  }
+
+  boolean has(long position) {
+    return records.containsKey(position);
   }
 
   /** Whether any doc has yet to be written. */

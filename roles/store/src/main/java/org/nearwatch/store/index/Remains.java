@@ -79,6 +79,11 @@ final class Remains implements Closeable {
     return bounded || namesAll();
   }
 
+  /** Whether it can tell its records apart. */
+  boolean hasRows() {
+    return size > 0;
+  }
+
   /** Whether the position of every live doc is known. */
   boolean namesAll() {
     long[] all = positions();
@@ -198,7 +203,6 @@ final class Remains implements Closeable {
   private boolean rowsFitRecords(long guessedTableStart) {
     tableStart = guessedTableStart;
     KeyTable table = table();
-    boolean any = false;
     for (int entry = 0; entry < size; entry++) {
       try {
         int doc = table.value(in, entry);
@@ -207,6 +211,13 @@ final class Remains implements Closeable {
             || table.key(in, entry) != row(doc, IndexSegment.POSITION).readLong()) {
           return false;
         }
+      } catch (IOException _) {
+        // A small segment's table may lie all in the block that has its last line.
+      }
+    }
+    boolean any = false;
+    for (int doc = 0; doc < size; doc++) {
+      try {
         int offset = row(doc, 0).readInt();
         int end = row(doc + 1, 0).readInt();
         if (offset < 0

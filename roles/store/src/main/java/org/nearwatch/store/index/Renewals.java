@@ -1,6 +1,7 @@
 package org.nearwatch.store.index;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,25 @@ record Renewals(List<Run> runs) {
       }
     }
     return null;
+  }
+
+  /** All of them, oldest first. There are several only once some have come back from a blank. */
+  List<Found> allOf(long post) throws IOException {
+    List<Found> all = new ArrayList<>();
+    for (Run run : runs) {
+      run.visit(
+          Key.ID,
+          Key.hash(post),
+          0,
+          Key.hash(post),
+          (_, doc) -> {
+            if (run.states.isLive(doc) && run.kind(doc) == Records.NOTE) {
+              all.add(new Found(run, doc, run.position(doc)));
+            }
+            return true;
+          });
+    }
+    return all;
   }
 
   /** The live post of a renewal whose record cannot be read, or 0 if its key is damaged too. */

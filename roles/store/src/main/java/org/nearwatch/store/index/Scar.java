@@ -27,6 +27,15 @@ public record Scar(
   /** It blocks. */
   public static Scar of(SegmentFile file, Stretches positions, Disk disk) throws IOException {
     BitSet blocks = new BitSet();
+    boolean mayPass = findBadBlocks(file, disk, blocks);
+    IndexSegment segment = IndexSegment.open(disk, file);
+    segment.close();
+    boolean reachesIndex = blocks.length() > segment.firstBlockOfIndex();
+    return new Scar(file, blocks, positions, reachesIndex, segment.doubts.areAny(), mayPass);
+  }
+
+  /** Says whether the disk refused to read any. It blocks. */
+  static boolean findBadBlocks(SegmentFile file, Disk disk, BitSet blocks) throws IOException {
     boolean mayPass = false;
     try (DiskFile handle = disk.open(file.name())) {
       for (int block = 0; block < file.blocks(); block++) {
@@ -38,10 +47,7 @@ public record Scar(
         }
       }
     }
-    IndexSegment segment = IndexSegment.open(disk, file);
-    segment.close();
-    boolean reachesIndex = blocks.length() > segment.firstBlockOfIndex();
-    return new Scar(file, blocks, positions, reachesIndex, segment.doubts.areAny(), mayPass);
+    return mayPass;
   }
 
   /** Whether its segment can be written anew at a format level, with nothing given up. */

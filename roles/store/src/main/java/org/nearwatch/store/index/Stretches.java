@@ -6,6 +6,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
@@ -23,10 +24,15 @@ public final class Stretches {
     }
   }
 
+  /** The same. */
+  void addAll(Stretches others) {
+    ends.putAll(others.ends);
+  }
+
   /** Of some that do not overlap. */
   public static Stretches union(List<Stretches> parts) {
     Stretches all = new Stretches();
-    parts.forEach(part -> all.ends.putAll(part.ends));
+    parts.forEach(all::addAll);
     return all;
   }
 
@@ -75,6 +81,18 @@ public final class Stretches {
         .limit(count)
         .forEach(each -> some.add(each.getKey(), each.getValue()));
     return some;
+  }
+
+  /** A copy of those from one position to another. */
+  Stretches within(long first, long last) {
+    Stretches some = new Stretches();
+    ends.forEach((from, to) -> some.add(Math.max(from, first), Math.min(to, last)));
+    return some;
+  }
+
+  LongStream stream() {
+    return ends.entrySet().stream()
+        .flatMapToLong(each -> LongStream.rangeClosed(each.getKey(), each.getValue()));
   }
 
   /** Names the first few. */

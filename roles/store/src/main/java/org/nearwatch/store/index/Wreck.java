@@ -3,6 +3,7 @@ package org.nearwatch.store.index;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -28,6 +29,7 @@ public record Wreck(Disk disk, Image image, long position, boolean corrects) {
   public Excerpt excerpt(Stretches wanted) throws IOException {
     List<Stored> live = new ArrayList<>();
     Stretches complete = wanted.firstAfter(0, Integer.MAX_VALUE);
+    complete.removeAll(image.blanks().all());
     long bytes = 0;
     for (int part = 0; part < image.parts().size(); part++) {
       try (Remains remains = open(part)) {
@@ -89,10 +91,52 @@ public record Wreck(Disk disk, Image image, long position, boolean corrects) {
       if (!remains.namesAll()) {
         patch.doubt(Math.max(coveredThrough + 1, first(part, remains)));
       }
+      patch.inherit(image.blanks().within(coveredThrough + 1, patch.last()));
       for (int doc : remains.liveDocs(each -> each > coveredThrough)) {
         patch.addOwn(doc, remains.doc(doc));
       }
       return patch;
+    }
+  }
+
+  /** The same for the blanks that lie after all segments. It does not block. */
+  public Patch lastPatch(long coveredThrough) {
+    Patch patch = new Patch(position);
+    patch.inherit(image.blanks().within(coveredThrough + 1, position));
+    return patch;
+  }
+
+  /**
+   * Whether a segment can give way to what its patch has. That must lose nothing which a later read
+   * could give, or which lies there only for want of the rows.
+   */
+  public boolean canLeaveBlanks(int part, Patch patch) throws IOException {
+    try (Remains remains = open(part)) {
+      return remains.hasRows()
+          && Arrays.stream(remains.liveDocs(patch.lacking()::has))
+              .allMatch(doc -> patch.has(remains.doc(doc).position()) || remains.isSpoilt(doc))
+          && !Scar.findBadBlocks(image.parts().get(part).file(), disk, new BitSet());
+    }
+  }
+
+  /** Whether a segment has live docs where the patch before it has left blanks. */
+  public boolean isReachedBy(int part, Blanks blanks) throws IOException {
+    try (Remains remains = open(part)) {
+      return remains.liveDocs(each -> blanks.meet(each, each)).length > 0;
+    }
+  }
+
+  /**
+   * Whether nothing tells what some renewal or revision that a patch lacks is for. Its segment must
+   * open.
+   */
+  public boolean hasLostAKey(int part, Patch patch) throws IOException {
+    IndexSegment segment = IndexSegment.open(disk, image.parts().get(part).file());
+    try (Remains remains = open(part)) {
+      return Arrays.stream(remains.liveDocs(patch.lacking()::has))
+          .anyMatch(doc -> segment.kind(doc) == Records.NOTE && segment.key(Key.ID, doc) == 0);
+    } finally {
+      segment.close();
     }
   }
 
