@@ -149,6 +149,11 @@ final class Cluster {
         .with(Setting.DISK_RESERVE_BYTES, DISK_RESERVE_BYTES);
   }
 
+  /** Whether store nodes can tell of their recent past. */
+  boolean storeRemembers() {
+    return storeSizes.keepRemovedMillis() > 0;
+  }
+
   List<NodeSpec> all() {
     return spec.nodes();
   }
