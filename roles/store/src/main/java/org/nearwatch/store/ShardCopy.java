@@ -243,7 +243,9 @@ final class ShardCopy {
     ShardCheckpoint durable = shelf.durable();
     return open != null
         && (open.contents().blanks().areAny()
-            || (durable != null && open.upkeep().hasCheckpoint(trail) && durable.image().blanks().areAny()));
+            || (durable != null
+                && open.upkeep().hasCheckpoint(trail)
+                && durable.image().blanks().areAny()));
   }
 
   /** Whether it cannot follow the feed, or erase, for as long as its damage stays as it is. */

@@ -31,8 +31,8 @@ import org.slf4j.LoggerFactory;
  * One try to make a damaged copy whole, when no node has a sound one to fetch. It writes each
  * damaged segment of the checkpoint anew, from what is left of it, the other copies and the feed.
  * One that it cannot complete stays, with a {@link Scar} and what it has borrowed. If not even that
- * lets the copy go on, it is written without what it lacks, which become {@link Blanks}. The copy then
- * follows the feed again from that checkpoint. See journal/store-mending.md.
+ * lets the copy go on, it is written without what it lacks, which become {@link Blanks}. The copy
+ * then follows the feed again from that checkpoint. See journal/store-mending.md.
  */
 final class ShardMend {
   private static final Logger LOG = LoggerFactory.getLogger(ShardMend.class);
@@ -215,7 +215,10 @@ final class ShardMend {
             && shop.env.level().current() >= Blanks.LEVEL
             && (canScar ? copy.phase().hasFailed() : hadBlanks || copy.isHeldUpByDamage());
     chore(
-        () -> mayBlank && wreck.canLeaveBlanks(part, patch) && (!canScar || wreck.hasLostAKey(part, patch)),
+        () ->
+            mayBlank
+                && wreck.canLeaveBlanks(part, patch)
+                && (!canScar || wreck.hasLostAKey(part, patch)),
         leavesBlanks -> {
           if (leavesBlanks) {
             replaceBy(patch);
@@ -225,7 +228,9 @@ final class ShardMend {
         });
   }
 
-  /** Puts what a patch has in the place of the present segment, unless that would change nothing. */
+  /**
+   * Puts what a patch has in the place of the present segment, unless that would change nothing.
+   */
   private void replaceBy(Patch patch) {
     Blanks old = blanksThrough(patch.last());
     Blanks left = patch.blanks();

@@ -76,7 +76,10 @@ class BlanksTest {
       files.append(contentOf(name));
     }
     // An id follows its length.
-    assertThat(ids).hasSizeGreaterThan(20).as("removed posts in the files").noneMatch(id -> files.indexOf((char) id.length() + id) >= 0);
+    assertThat(ids)
+        .hasSizeGreaterThan(20)
+        .as("removed posts in the files")
+        .noneMatch(id -> files.indexOf((char) id.length() + id) >= 0);
   }
 
   @ParameterizedTest

@@ -404,7 +404,8 @@ class LastingDamageTest {
 
   @Test
   @KnownBug(
-      value = "with no last line nothing is known of an unreadable record, so any answer may lack it",
+      value =
+          "with no last line nothing is known of an unreadable record, so any answer may lack it",
       failsWith = "[live shards]")
   void aSegmentThatHasAlsoLostItsLastLineStopsNothingElse() {
     damageTheOnlyCopy();

@@ -45,7 +45,9 @@ final class Load implements AutoCloseable {
 
   private Load(Cluster cluster, int postsPerSecond, int surge, int parts) throws Exception {
     promises =
-        Promises.ALWAYS.stream().filter(each -> parts > 0 || each != Promises.ALL_CHANGES_MISS_NOTHING).toList();
+        Promises.ALWAYS.stream()
+            .filter(each -> parts > 0 || each != Promises.ALL_CHANGES_MISS_NOTHING)
+            .toList();
     gateways = cluster.connect();
     recorder = new Recorder(gateways, SEED);
     history = recorder.history();

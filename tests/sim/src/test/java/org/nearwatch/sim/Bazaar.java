@@ -98,7 +98,8 @@ final class Bazaar {
   static Write search(int north, int steps, boolean existing) {
     var facts = SubscribeFacts.plain(1, existing, 1);
     return new Write(
-        Records.subscribe(north, steps * STEP_E7, 1, "lamp".getBytes(UTF_8), facts, new byte[4]), null);
+        Records.subscribe(north, steps * STEP_E7, 1, "lamp".getBytes(UTF_8), facts, new byte[4]),
+        null);
   }
 
   /** Stores the writes, and gives their positions. */

@@ -639,7 +639,8 @@ public final class Contents {
       if (tails.segment != null) {
         parts.add(new Image.Part(tails.segment, tails.carried));
       }
-      return new Image(postsThen, subscribesThen, supersededThen, List.copyOf(parts), digestThen, blanksThen);
+      return new Image(
+          postsThen, subscribesThen, supersededThen, List.copyOf(parts), digestThen, blanksThen);
     }
   }
 

@@ -14,7 +14,8 @@ import org.nearwatch.core.wire.WireWriter;
  * @param parts the segments, oldest first
  * @param digest see {@link Contents#digest}. It comes last, where 0.4.0 neither reads nor writes
  *     it, and is 0 if it has to be worked out
- * @param blanks an image that has some is never sent, so only a checkpoint's file has them, after the grafts
+ * @param blanks an image that has some is never sent, so only a checkpoint's file has them, after
+ *     the grafts
  */
 public record Image(
     long posts, long subscribes, long[] superseded, List<Part> parts, long digest, Blanks blanks) {
@@ -54,7 +55,8 @@ public record Image(
   }
 
   private Image withEach(UnaryOperator<Part> change) {
-    return new Image(posts, subscribes, superseded, parts.stream().map(change).toList(), digest, blanks);
+    return new Image(
+        posts, subscribes, superseded, parts.stream().map(change).toList(), digest, blanks);
   }
 
   public Image with(Blanks others) {
