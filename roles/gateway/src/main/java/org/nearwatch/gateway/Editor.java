@@ -168,9 +168,8 @@ final class Editor {
   }
 
   private static boolean differInExpiryAlone(byte[] post, byte[] other) {
-    PostFacts facts = PostFacts.of(post, 0);
-    PostFacts others = PostFacts.of(other, 0);
-    return !facts.expiresAt().equals(others.expiresAt())
+    return RecordJson.mayDifferInExpiryAlone(post, other)
+        && !PostFacts.of(post, 0).expiresAt().equals(PostFacts.of(other, 0).expiresAt())
         && RecordJson.haveSameFields(PostFacts.expiring(post, 0), PostFacts.expiring(other, 0));
   }
 

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.alerts.client.AlertSink;
 import org.nearwatch.alerts.client.AlertStream;
 import org.nearwatch.alerts.protocol.Alert;
@@ -140,8 +141,7 @@ final class AlertReader {
             previous == null
                 ? event.previous() == 0
                 : event.previous() == previous.position
-                    && event
-                        .previousAttributes()
+                    && PostFacts.readAttributes(new WireReader(event.previousAttributes()))
                         .equals(PostFacts.of(previous.record, 0).attributes()),
             () ->
                 "post "

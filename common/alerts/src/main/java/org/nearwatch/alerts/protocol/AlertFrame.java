@@ -22,13 +22,14 @@ public final class AlertFrame {
    * Some of one post's alerts.
    *
    * @param previous the position of the post that it replaced, or 0
+   * @param previousAttributes that one's, as {@link PostFacts#readAttributes} reads them
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   public record Event(
       long position,
       byte[] post,
       long previous,
-      List<PostFacts.Attribute> previousAttributes,
+      byte[] previousAttributes,
       List<Alert> alerts) {}
 
   private final AlertPlace through;
@@ -86,9 +87,10 @@ public final class AlertFrame {
               in.varlong(),
               in.bytes(),
               in.varlong(),
-              PostFacts.readAttributes(in.section()),
+              in.bytes(),
               new ArrayList<>());
       Records.check(Records.POST, event.post, 0, event.post.length);
+      PostFacts.checkAttributes(new WireReader(event.previousAttributes));
       for (int left = in.i32(); left > 0; left--) {
         event.alerts.add(Alert.read(in));
       }

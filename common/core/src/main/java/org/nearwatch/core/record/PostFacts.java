@@ -88,7 +88,9 @@ public record PostFacts(
     if (reworded != null) {
       out.i64(reworded.since).i64(reworded.putAt);
     }
-    attributes.forEach(attribute -> attribute.value.write(out.string(attribute.name)));
+    for (Attribute attribute : attributes) {
+      attribute.value.write(out.string(attribute.name));
+    }
   }
 
   /** The facts of a post's record. */
@@ -117,7 +119,7 @@ public record PostFacts(
   }
 
   /** Throws unless all that is left to read is attributes. */
-  static void checkAttributes(WireReader in) {
+  public static void checkAttributes(WireReader in) {
     while (in.hasMore()) {
       in.skip(in.varint());
       Value.skip(in);
@@ -126,7 +128,12 @@ public record PostFacts(
 
   /** The same post, as one that takes another's place. */
   public static byte[] replacing(byte[] post) {
-    return replacing(post, null, null);
+    if (!Records.hasFacts(post, 0) || has(post, 0, HAS_ORIGIN | REWORDED)) {
+      return replacing(post, null, null);
+    }
+    byte[] next = post.clone();
+    next[Records.factsFrom(next, 0)] |= REPLACES;
+    return next;
   }
 
   /** The same post, as one that takes the place of another that differs only in its expiry. */
@@ -212,6 +219,16 @@ public record PostFacts(
 
   public static long expiresAtMillis(byte[] data, int at) {
     return has(data, at, EXPIRES) ? Bytes.getLong(data, Records.factsFrom(data, at) + 1) : NEVER;
+  }
+
+  /** The bytes of a post's {@link #expiresAt}. */
+  public static WireReader expiresAt(byte[] data, int at) {
+    if (!has(data, at, EXPIRES)) {
+      return new WireReader(data, at, 0);
+    }
+    WireReader in = reader(data, at);
+    in.skip(1 + Long.BYTES);
+    return in.section();
   }
 
   /** A post's expiry if that came from the cluster's setting, and otherwise 0. */

@@ -104,6 +104,7 @@ public final class Records {
   private static final int EXPIRED = 1;
   private static final int HAS_FACTS = 0x40;
   private static final int WIDE_FACTS = 0xffff;
+  private static final int USUAL_FACTS_BYTES = 128;
   private static final int LAT = 1;
   private static final int GROUP_OF_MANY = 1;
   private static final int LON = 5;
@@ -189,7 +190,7 @@ public final class Records {
   }
 
   private static byte[] afterFacts(Consumer<WireWriter> facts, byte[] body) {
-    WireWriter out = new WireWriter().u16(0);
+    WireWriter out = new WireWriter(USUAL_FACTS_BYTES + body.length).u16(0);
     facts.accept(out);
     int length = out.size() - Short.BYTES;
     if (length < WIDE_FACTS) {

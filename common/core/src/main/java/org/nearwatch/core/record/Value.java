@@ -50,7 +50,7 @@ public record Value(String json, List<Value> elements) {
   }
 
   public boolean isNumber() {
-    return json.charAt(0) == '-' || Character.isDigit(json.charAt(0));
+    return json.charAt(0) == '-' || (json.charAt(0) >= '0' && json.charAt(0) <= '9');
   }
 
   /** Orders two numbers as filters do. */
@@ -72,7 +72,7 @@ public record Value(String json, List<Value> elements) {
       out.u8(LIST).bytes(list.array(), 0, list.size());
       return;
     }
-    double number = isNumber() ? Double.parseDouble(json) : 0;
+    double number = isNumber() ? number() : 0;
     if (!isNumber()) {
       out.u8(LITERAL);
     } else if (Math.abs(number) < 0x1p53
@@ -83,6 +83,28 @@ public record Value(String json, List<Value> elements) {
       out.f64(new BigDecimal(json).subtract(new BigDecimal(number)).doubleValue());
     }
     out.string(json);
+  }
+
+  /** Most are short and whole. Minus zero is not among those. */
+  private double number() {
+    int whole = 0;
+    for (int at = 0; at < json.length(); at++) {
+      int digit = json.charAt(at) - '0';
+      if (digit < 0 || digit > 9 || at == 9) {
+        return Double.parseDouble(json);
+      }
+      whole = 10 * whole + digit;
+    }
+    return whole;
+  }
+
+  /** Passes over a value, and gives the bytes of its {@link #json}. */
+  public static WireReader readJson(WireReader in) {
+    if (isList(in.array(), in.offset())) {
+      return new WireReader(read(in).json.getBytes(UTF_8));
+    }
+    int length = skipToBytes(in);
+    return new WireReader(in.array(), in.skip(length), length);
   }
 
   static Value read(WireReader in) {

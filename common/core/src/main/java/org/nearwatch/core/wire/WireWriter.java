@@ -92,14 +92,14 @@ public final class WireWriter {
 
   /** Seven bits a byte, low bits first. Meant for values that are not negative. */
   public WireWriter varint(long value) {
-    int at = reserve(10);
+    // Exactly, or a buffer that was made to measure would be copied for its last few bytes.
+    int at = reserve((Long.SIZE + 6 - Long.numberOfLeadingZeros(value | 1)) / 7);
     long rest = value;
     while ((rest & ~0x7fL) != 0) {
       data[at++] = (byte) (rest | 0x80);
       rest >>>= 7;
     }
     data[at] = (byte) rest;
-    size = at + 1;
     return this;
   }
 

@@ -10,6 +10,7 @@ import org.nearwatch.alerts.protocol.Alert;
 import org.nearwatch.alerts.protocol.AlertFrame;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.gateway.Seal;
 
 /** Renders alerts as server-sent events. Confined to one thread. */
@@ -36,7 +37,7 @@ public final class AlertEvents {
       RecordJson.post(scratch, event.position(), event.post(), 0, event.post().length);
       if (event.previous() > 0) {
         scratch.raw("},\"previous\":{\"position\":").number(event.previous());
-        PostFields.showAttributes(event.previousAttributes(), scratch);
+        PostFields.showAttributes(new WireReader(event.previousAttributes()), scratch);
       }
       String before = "},\"alerts\":[{\"id\":\"";
       for (Alert alert : event.alerts()) {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.io.NumberOutput;
 import java.util.Arrays;
 import java.util.HexFormat;
 import org.nearwatch.core.wire.Bytes;
+import org.nearwatch.core.wire.WireReader;
 
 /**
  * A reusable buffer of JSON text for the hot paths, where most of an answer is copied from bytes
@@ -60,6 +61,11 @@ public final class JsonOut {
     System.arraycopy(bytes, from, data, size, length);
     size += length;
     return this;
+  }
+
+  /** All that is left to read, which stays so. */
+  JsonOut raw(WireReader bytes) {
+    return raw(bytes.array(), bytes.offset(), bytes.remaining());
   }
 
   /** Text that is JSON already, in any script. */

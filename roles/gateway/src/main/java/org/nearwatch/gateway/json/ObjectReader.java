@@ -141,7 +141,7 @@ final class ObjectReader {
       }
       int seen = 0;
       for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-        int index = names.indexOf(name);
+        int index = indexOf(name, names);
         if (index < 0) {
           throw unknownField(name, names);
         }
@@ -161,6 +161,16 @@ final class ObjectReader {
     } catch (JsonProcessingException e) {
       throw malformed(e);
     }
+  }
+
+  private static int indexOf(String name, List<String> names) {
+    int hash = name.hashCode();
+    for (int index = 0; index < names.size(); index++) {
+      if (names.get(index).hashCode() == hash && names.get(index).equals(name)) {
+        return index;
+      }
+    }
+    return -1;
   }
 
   private Problem malformed(JsonProcessingException e) {

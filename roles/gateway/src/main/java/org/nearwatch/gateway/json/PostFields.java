@@ -9,32 +9,33 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.PostFacts.Attribute;
 import org.nearwatch.core.record.Value;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
 /** Reads a post's {@code attributes} and {@code expires_at}. */
 final class PostFields {
-  /** RFC 3339, which allows a space for the T, any number of decimals, and a leap second. */
-  private static final Pattern TIME =
-      Pattern.compile(
-          "\\d{4}-\\d\\d-\\d\\d[Tt"
-              + " ]\\d\\d:\\d\\d:(?:[0-5]\\d|60)(?:\\.\\d{1,30})?([Zz]|[+-]\\d\\d:\\d\\d)");
+  /** The shapes of a time up to its seconds, and of an offset after its sign. 0 is any digit. */
+  private static final String SECONDS_SHAPE = "0000-00-00T00:00:00";
 
+  private static final String OFFSET_SHAPE = "00:00";
+  private static final int MOST_DECIMALS = 30;
   private static final int DECIMALS_AT = 20;
 
   private static final String TIME_RULE =
       "an RFC 3339 time with its offset, such as 2030-01-31T18:00:00Z";
 
   private final List<Attribute> attributes = new ArrayList<>();
+  private boolean hasList;
   private String expiresAt = "";
   private long expiresAtMillis = PostFacts.NEVER;
 
   void clear() {
     attributes.clear();
+    hasList = false;
     expiresAt = "";
     expiresAtMillis = PostFacts.NEVER;
   }
@@ -44,7 +45,7 @@ final class PostFields {
   }
 
   boolean hasList() {
-    return attributes.stream().anyMatch(each -> !each.value().elements().isEmpty());
+    return hasList;
   }
 
   boolean expires() {
@@ -58,6 +59,7 @@ final class PostFields {
           Value given = value.attributeUnlessEmpty();
           if (given != null) {
             attributes.add(new Attribute(name, given));
+            hasList |= !given.elements().isEmpty();
           }
         });
     if (attributes.size() > Limits.ATTRIBUTES) {
@@ -68,11 +70,10 @@ final class PostFields {
   void readExpiry(ObjectReader value) throws IOException {
     value.requireString();
     expiresAt = value.parser.getText();
-    Matcher time = TIME.matcher(expiresAt);
-    if (!time.matches()) {
+    int zone = zoneAt();
+    if (zone < 0) {
       throw value.broken(TIME_RULE);
     }
-    int zone = time.start(1);
     try {
       int sign = expiresAt.charAt(zone) == '-' ? -1 : 1;
       int offsetSeconds =
@@ -94,6 +95,50 @@ final class PostFields {
       beyond |= digit(at);
     }
     expiresAtMillis += Integer.signum(beyond);
+  }
+
+  /**
+   * Where the offset begins, or -1 unless the time is spelled as in RFC 3339. That allows a space
+   * for the T, any number of decimals, and a leap second. A pattern took a tenth of a post's time.
+   */
+  private int zoneAt() {
+    int length = expiresAt.length();
+    int zone = SECONDS_SHAPE.length();
+    if (length <= zone || !hasShape(0, SECONDS_SHAPE) || pair(17) > 60) {
+      return -1;
+    } else if (expiresAt.charAt(zone) == '.') {
+      do {
+        zone++;
+      } while (zone < length && isDigit(expiresAt.charAt(zone)));
+      if (zone == length || zone == DECIMALS_AT || zone > DECIMALS_AT + MOST_DECIMALS) {
+        return -1;
+      }
+    }
+    boolean isOffset =
+        switch (expiresAt.charAt(zone)) {
+          case 'Z', 'z' -> length == zone + 1;
+          case '+', '-' ->
+              length == zone + 1 + OFFSET_SHAPE.length() && hasShape(zone + 1, OFFSET_SHAPE);
+          default -> false;
+        };
+    return isOffset ? zone : -1;
+  }
+
+  private boolean hasShape(int from, String shape) {
+    for (int at = 0; at < shape.length(); at++) {
+      char wanted = shape.charAt(at);
+      char given = expiresAt.charAt(from + at);
+      if (wanted == '0'
+          ? !isDigit(given)
+          : given != wanted && !(wanted == 'T' && (given == 't' || given == ' '))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean isDigit(char c) {
+    return c >= '0' && c <= '9';
   }
 
   private int pair(int at) {
@@ -123,20 +168,21 @@ final class PostFields {
   }
 
   /** Appends the fields, each after a comma. */
-  static void show(PostFacts facts, JsonOut out) {
-    showAttributes(facts.attributes(), out);
-    if (!facts.expiresAt().isEmpty()) {
-      out.raw(",\"expires_at\":\"").raw(facts.expiresAt()).raw('"');
+  static void show(byte[] post, int at, JsonOut out) {
+    int from = PostFacts.attributesFrom(post, at);
+    showAttributes(new WireReader(post, from, Records.bodyFrom(post, at) - from), out);
+    WireReader expiry = PostFacts.expiresAt(post, at);
+    if (expiry.hasMore()) {
+      out.raw(",\"expires_at\":\"").raw(expiry).raw('"');
     }
   }
 
-  static void showAttributes(List<Attribute> attributes, JsonOut out) {
-    String before = ",\"attributes\":{\"";
-    for (Attribute attribute : attributes) {
-      out.raw(before).json(attribute.name()).raw("\":").json(attribute.value().json());
-      before = ",\"";
+  /** Shows all that is left to read, as attributes. */
+  static void showAttributes(WireReader in, JsonOut out) {
+    for (out.raw(in.hasMore() ? ",\"attributes\":{" : ""); in.hasMore(); ) {
+      out.raw('"').raw(in.section()).raw('"').raw(':').raw(Value.readJson(in));
+      out.raw(in.hasMore() ? ',' : '}');
     }
-    out.raw(attributes.isEmpty() ? "" : "}");
   }
 
   /** The same for an expiry that came from the cluster's setting, unless that is 0. */

@@ -113,7 +113,18 @@ public final class RecordJson {
    * split them, and so may an expiry that came from the cluster's setting.
    */
   public static boolean haveSameFields(byte[] post, byte[] other) {
-    return Arrays.equals(post, other) || Arrays.equals(sentFields(post), sentFields(other));
+    return Arrays.equals(post, other)
+        || (mayDifferInExpiryAlone(post, other)
+            && Arrays.equals(sentFields(post), sentFields(other)));
+  }
+
+  /** A quick test that most edits fail, since they change the place or the data. */
+  public static boolean mayDifferInExpiryAlone(byte[] post, byte[] other) {
+    RecordBody.Piece data = new RecordBody(post, 0, post.length).data;
+    RecordBody.Piece others = new RecordBody(other, 0, other.length).data;
+    return Records.latE7(post, 0) == Records.latE7(other, 0)
+        && Records.lonE7(post, 0) == Records.lonE7(other, 0)
+        && Arrays.equals(post, data.from(), data.to(), other, others.from(), others.to());
   }
 
   private static byte[] sentFields(byte[] post) {
@@ -127,7 +138,7 @@ public final class RecordJson {
   /** A post's fields, without braces. */
   static void post(JsonOut out, long position, byte[] record, int at, int length) {
     plainFields(out, position, record, at, length);
-    PostFields.show(PostFacts.of(record, at), out);
+    PostFields.show(record, at, out);
   }
 
   private static void plainFields(JsonOut out, long position, byte[] record, int at, int length) {

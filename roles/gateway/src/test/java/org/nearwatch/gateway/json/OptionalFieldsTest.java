@@ -53,6 +53,13 @@ class OptionalFieldsTest {
           post      | "expires_at":"2030-01-31"           | expires_at must be an RFC 3339 time
           post      | "expires_at":"2030-01-31T10:00:00"  | with its offset
           post      | "expires_at":"2030-02-30T10:00:00Z" | expires_at must be an RFC 3339 time
+          post      | "expires_at":"2030-01-31T10:00:61Z" | expires_at must be an RFC 3339 time
+          post      | "expires_at":"2030-01-31T10:00:00.Z" | expires_at must be an RFC 3339 time
+          post      | "expires_at":"2030-01-31T10:00:00.5" | with its offset
+          post      | "expires_at":"2030-01-31T10:00:00+0200" | with its offset
+          post      | "expires_at":"2030-01-31T10:00:00Z " | expires_at must be an RFC 3339 time
+          post      | "expires_at":"2030-01-31_10:00:00Z" | expires_at must be an RFC 3339 time
+          post      | "expires_at":"2030-01-3１T10:00:00Z" | expires_at must be an RFC 3339 time
           post      | "expires_at":1900000000             | expires_at must be a string
           post      | "within_m":5                        | field "within_m" is unknown
           subscribe | "within_m":0                        | within_m must be a positive number of metres, got 0
