@@ -24,3 +24,13 @@ So a gateway saves about 8%, and a matcher neither gains nor loses. On one machi
 
 The launcher turns refinement off. Compact headers stay off, since this trial cannot tell what they gain alone. The parallel collector has no refinement either, but its full collections would stop a
 node for longer than the 2 s that results may be late, so it was not tried.
+
+## A gateway's young generation
+
+In the market's surge a gateway's pauses passed the goal of 20 ms, so G1 shrank its young generation, and paused more often for the same survivors. `up` now gives gateways at least 40% of their heap as young, and lets the heap grow once collecting takes 1% of the time.
+An idle gateway stays as small as it was. These are single runs of the one-machine `market` with a profiler, beside other work that took a third of the cores. The trial had 50%, and also [another door](door-windows.md), which let more of the surge in.
+
+| both gateways, in the surge | before | after |
+|---|--:|--:|
+| The collector's threads, cores | 0.57 | 0.17 |
+| Results a second | 120,000 | 220,000 |

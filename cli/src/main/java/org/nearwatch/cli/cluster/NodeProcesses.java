@@ -95,6 +95,13 @@ final class NodeProcesses {
     } else {
       command.add("-XX:MaxRAMPercentage=65");
     }
+    if (role == Role.GATEWAY) {
+      // Little of what it makes lives for a second, but G1 would answer a surge's longer pauses
+      // with more of them. The heap grows only under load. See journal/collector.md.
+      command.add("-XX:+UnlockExperimentalVMOptions");
+      command.add("-XX:G1NewSizePercent=40");
+      command.add("-XX:GCTimeRatio=99");
+    }
     command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
     // Not in the launcher, where the JVM's warning about it would be the first thing a user sees.
     // Only where it is used, since a JVM with it cannot start from the archive of its modules.
