@@ -131,7 +131,11 @@ public record Edit(
   }
 
   byte[] toRecord(byte kind) {
-    WireWriter out = new WireWriter(64 + (post == null ? 0 : post.length));
+    int bytes = 64 + (post == null ? 0 : post.length);
+    for (byte[] remove : removes) {
+      bytes += remove.length;
+    }
+    WireWriter out = new WireWriter(bytes);
     out.u8(kind).bool(leads).varint(readAt).u8(id == null ? 0 : content == 0 ? 1 : 2);
     if (id != null) {
       out.i64(id.key).i64(id.check);

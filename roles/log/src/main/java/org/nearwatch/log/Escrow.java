@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 final class Escrow {
   private static final Logger LOG = LoggerFactory.getLogger(Escrow.class);
 
-  private static final Format SERVICE = new Format("feed-digests", 1);
+  private static final Format SERVICE = new Format("feed-digests", 1).raisedAt(3);
 
   /** As often as the other nodes repeat their digests. */
   private static final long WATCH_MILLIS = 100;
@@ -44,6 +44,9 @@ final class Escrow {
 
   /** Keeps the number of empty entries that are held to about a thousand. */
   private static final int ENTRY_OVERHEAD_BYTES = 16 << 10;
+
+  /** It takes about half a millisecond to apply. A smaller entry is not worth the messages. */
+  private static final int FORETOLD_BYTES = 64 << 10;
 
   private static final String FORK =
       "its feed differed from that of the other log nodes, so it serves nothing until it has"
@@ -131,6 +134,16 @@ final class Escrow {
         && point.index() >= 0
         && point.index() <= witnesses.agreedIndex()
         && (!wholly || audit.vouchesFor(point));
+  }
+
+  /**
+   * Lets the other nodes apply a committed entry beside this one. They would otherwise learn of the
+   * commit from its digest, and an answer would wait for one node's work and then for another's.
+   */
+  void foretell(LogPoint point, int entryBytes) {
+    if (entryBytes >= FORETOLD_BYTES) {
+      witnesses.foretell(point);
+    }
   }
 
   /** Takes what is to be done once the entry that was just applied has been vouched for. */

@@ -218,7 +218,9 @@ public final class LogNode implements Node {
 
   private void apply(Ledger ledger, LogPoint point, byte[] entry) {
     FeedState state = ledger.state();
-
+    if (consensus.leadingTerm() > 0) {
+      escrow.foretell(point, entry.length);
+    }
     long duplicatesBefore = state.duplicates();
     Publisher publisher = new Publisher(ledger);
     long id = state.apply(point, entry, publisher);

@@ -1,5 +1,6 @@
 package org.nearwatch.log;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.Terms;
@@ -56,7 +57,13 @@ final class RecentWrites {
 
   /** The removes whose posts have been neither removed nor renewed since. */
   List<byte[]> stillDue(List<byte[]> removes, long afterOrdinal) {
-    return removes.stream().filter(each -> !changed(Removal.post(each, 0), afterOrdinal)).toList();
+    List<byte[]> due = new ArrayList<>(removes.size());
+    for (byte[] remove : removes) {
+      if (!changed(Removal.post(remove, 0), afterOrdinal)) {
+        due.add(remove);
+      }
+    }
+    return due;
   }
 
   /** Whether the id's live posts may no longer be those that the edit names. */

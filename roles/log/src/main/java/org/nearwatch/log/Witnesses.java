@@ -27,9 +27,11 @@ import org.nearwatch.core.wire.WireWriter;
  * <pre>
  *   to whoever dials, after each entry and ten times a second:
  *     the last entry applied (none while there is no state), digest:8, the index agreed on plus 1
+ *   from version 2, also before a large entry: that entry, which is committed, and nothing more
  * </pre>
  */
 final class Witnesses {
+  private static final int FORETELLING_VERSION = 2;
 
   /** Keeps the link heard while no entry comes, as in an election. */
   private static final long REPEAT_MILLIS = 100;
@@ -53,7 +55,7 @@ final class Witnesses {
 
   /**
    * @param needed gives how many other nodes make a majority with this one
-   * @param heard runs after each word from another node, with the last entry that it applied
+   * @param heard runs after each word from another node, with an entry that is committed
    */
   Witnesses(
       Env env, Format service, List<Address> peers, IntSupplier needed, Consumer<LogPoint> heard) {
@@ -103,6 +105,17 @@ final class Witnesses {
     agreedIndex = alone ? point.index() : agreedIndex;
     others.forEach(each -> each.compare(point));
     tellAll();
+  }
+
+  /** Tells the others of a committed entry that this node is about to apply. */
+  void foretell(LogPoint point) {
+    WireWriter word = new WireWriter();
+    point.write(word);
+    for (Link link : listeners) {
+      if (link.version() >= FORETELLING_VERSION) {
+        link.send(word);
+      }
+    }
   }
 
   /** This node's state is gone, and with it all that it has said. */
@@ -225,6 +238,10 @@ final class Witnesses {
     public void onMessage(Link from, WireReader in) {
       heardAtMillis = loop.nowMillis();
       LogPoint point = LogPoint.read(in);
+      if (!in.hasMore() && from.version() >= FORETELLING_VERSION) {
+        heard.accept(point);
+        return;
+      }
       long digest = in.i64();
       agreed = in.varlong() - 1;
       if (point.index() < 0) {
