@@ -36,6 +36,22 @@ The last row was picked from 16 sets of constants, of which 4 passed every case.
 - **That posts wait only while the nodes are full.** After a slow second their price stays high for two more. They waited 1 s at the door while the matcher was 70% idle, and subscribes were held for them.
 - **That the window for overload could stay until its queue was empty.** A bulk load always has a queue. After one slow spell, a real load went on at 9,500 a second for 100 s. That window now widens too.
 
+## Overload that outlasted its cause
+
+[A client with 256 connections](surge-door.md#overload-that-outlasts-its-cause) can have only 64 requests a second refused if each first waits 4 s. The rest queue in the client. Now the posts of a writer that has just been refused wait only 1 s.
+`BurstSharesTest` models that client, with 30 s of overload. The matcher is 99.9% busy throughout, both before and after.
+
+| load, in capacities | seconds until posts are answered within 1 s, before: with a key; without | after |
+|---|--:|--:|
+| 1.2 | 7; 5 | **7**; 1 |
+| 1.5 | 17; 9 | 2; 1 |
+| 1.8 | 21; 12 | 2; 1 |
+| 3 | 23; 18 | 1; 2 |
+
+At 1.2 with a key no request ever waits 4 s, so nothing is refused, and the aim of 5 s is missed. The same goes for a client whose connections together hold under 4 s of work. To refuse on a shorter standing wait would also refuse every bulk load that has such a wait.
+The price is more refusals: 1.1 million posts at 1.8 times, where it was 0.3 to 0.7, of an excess of 1.2 million. 
+A first version made another caller wait 2.3 s beside a flood through eight gateways. I blamed the excuse for restarts, wrongly. Each gateway gave the flood its overdraft at the same moment, every 4 s. A writer that is being refused now gets none.
+
 ## Not built
 
 A matcher could tell gateways of its unfilled results on the delivery link, within 100 ms and not 1 s. That window would need no gradual widening, but it is a new message, and the fills did not hold the last full runs.

@@ -30,6 +30,7 @@ final class Account {
 
   private boolean isGreedy;
   private long greedyUntilMillis;
+  private long refusedUntilMillis = Long.MIN_VALUE;
 
   /** That of what it has lately sent, fading. */
   double sent;
@@ -115,6 +116,15 @@ final class Account {
     }
   }
 
+  void markRefused(long nowMillis) {
+    writer().refusedUntilMillis = nowMillis + FairShare.PATIENCE_MILLIS;
+  }
+
+  /** Whether it has just been refused: a token itself, or any of a pool if it is greedy. */
+  boolean isBeingRefused(long nowMillis) {
+    return (isToken() || isGreedy) && nowMillis < writer().refusedUntilMillis;
+  }
+
   /** What it may add if its writer may owe so much. Half of that is sure for those not greedy. */
   double roomWithin(double level) {
     double left = level - writer().debt();
@@ -152,8 +162,10 @@ final class Account {
         : matched * StrictMath.exp((double) (matchedAtMillis - nowMillis) / millis);
   }
 
+  /** One who is being refused anyway gets none. */
   boolean takeOverdraft(double millis, long nowMillis) {
     return nowMillis >= overdrawnUntilMillis
+        && !isBeingRefused(nowMillis)
         && (pool == null || pool.overdraw(millis, nowMillis))
         && overdraw(millis, nowMillis);
   }

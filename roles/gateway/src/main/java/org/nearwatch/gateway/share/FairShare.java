@@ -278,8 +278,15 @@ public final class FairShare {
         || (held.account().goesFirst() && allowance.isLarge(held.millis()));
   }
 
+  /**
+   * Posts that are being refused anyway wait only briefly. Or they would fill their client's
+   * connections, and the rest would queue there, to come long after the overload has ended.
+   */
   private boolean isOverdue(Submission request) {
-    return loop.nowMillis() - request.beganMillis() >= PATIENCE_MILLIS || isAbandoned(request);
+    boolean isShed =
+        request.purpose() == Purpose.POSTING && request.account().isBeingRefused(loop.nowMillis());
+    long patienceMillis = isShed ? GREEDY_MILLIS : PATIENCE_MILLIS;
+    return loop.nowMillis() - request.beganMillis() >= patienceMillis || isAbandoned(request);
   }
 
   private boolean isAbandoned(Submission request) {
@@ -299,6 +306,7 @@ public final class FairShare {
         && request.account().unansweredBytes < UNANSWERED_BYTES) {
       sendPiece(request, Double.POSITIVE_INFINITY, request.rest().size());
     } else {
+      request.account().markRefused(loop.nowMillis());
       request.end(OVER_SHARE);
     }
   }
