@@ -27,7 +27,10 @@ The last row was picked from 16 sets of constants, of which 4 passed every case.
 | The valve | about 1,100 |
 | A window only while a matcher reports arrears | 4,980 |
 | It stays while the writer waits for it, and what is unreported after 1 s counts as filled | 3,519 |
-| **The same with 1.5 s** | 2,317 |
+| The same with 1.5 s | 2,317 |
+| **The matchers' longest wait for a fill says what has been filled** | 2,017 |
+
+The last row is for a surge after a slow moment of the store. With a fixed 1.5 s, its subscribes went on in pulses and waited 2.3 s to its end. Now the queue is gone soon after the store is quick again. The worst wait was 1.0 s, and on a later build 1.8, so the age of the reports is a large part of it.
 
 ## Wrong guesses
 

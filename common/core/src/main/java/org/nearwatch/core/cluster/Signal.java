@@ -48,6 +48,8 @@ public enum Signal {
   ROUTE_LAG_MILLIS,
   /** How late a gateway's posts are, of those that come no faster than they used to. */
   POSTS_CROWDED_MILLIS,
+  /** For how long the result that has waited longest for the store has, on a matcher. */
+  SHORT_WAIT_MILLIS,
   /**
    * The heap that a matcher, a router or a store node can still give to subscriptions; negative if
    * it has too many.

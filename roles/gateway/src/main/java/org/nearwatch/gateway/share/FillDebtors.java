@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.nearwatch.core.cluster.Roster;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.feed.Write;
@@ -14,19 +15,24 @@ final class FillDebtors {
   /** About 5 MB. */
   private static final int MOST_SPANS = 50_000;
 
-  private record Span(long last, Account writer, long atMillis) {}
+  /** A subscribe that no matcher has named by then has been filled, or is nobody's burden. */
+  static final long UNNAMED_MILLIS = 1500;
+
+  private record Span(long last, Account writer) {}
 
   private final NavigableMap<Long, Span> byFirst = new TreeMap<>();
   private final Map<Account, Integer> samples = new LinkedHashMap<>();
-  private final Map<Account, Long> oldestMillis = new LinkedHashMap<>();
+
+  /** No result that began to wait before this time still did at the last reports. */
+  private long filledThroughMillis;
 
   static boolean needsFill(Write write) {
     byte[] record = write.subject();
     return Records.kind(record, 0) == Records.SUBSCRIBE && SubscribeFacts.existing(record, 0);
   }
 
-  void note(Account writer, long first, long last, long nowMillis) {
-    byFirst.put(first, new Span(last, writer, nowMillis));
+  void note(Account writer, long first, long last) {
+    byFirst.put(first, new Span(last, writer));
     if (byFirst.size() > MOST_SPANS) {
       byFirst.pollFirstEntry();
     }
@@ -36,9 +42,18 @@ final class FillDebtors {
    * A debtor has at least half of an even part, both among the gateways and within its own. So one
    * who merely waits behind a flood, a mass removal or a rebuild is none.
    */
-  void read(Roster roster, int gateways) {
+  void read(Roster roster, int gateways, long nowMillis) {
+    filledThroughMillis =
+        roster.sightings().values().stream()
+            .filter(each -> each.up() && each.status().says(Signal.SHORT_WAIT_MILLIS))
+            .mapToLong(
+                each ->
+                    nowMillis
+                        - each.ageMillis()
+                        - (long) each.status().get(Signal.SHORT_WAIT_MILLIS))
+            .min()
+            .orElse(nowMillis - UNNAMED_MILLIS);
     samples.clear();
-    oldestMillis.clear();
     int all = 0;
     for (Roster.Sighting each : roster.sightings().values()) {
       for (long position : each.up() ? each.status().arrears() : new long[0]) {
@@ -46,7 +61,6 @@ final class FillDebtors {
         Map.Entry<Long, Span> entry = byFirst.floorEntry(position);
         if (entry != null && position <= entry.getValue().last()) {
           samples.merge(entry.getValue().writer(), 1, Integer::sum);
-          oldestMillis.merge(entry.getValue().writer(), entry.getValue().atMillis(), Math::min);
         }
       }
     }
@@ -62,8 +76,9 @@ final class FillDebtors {
     return samples.containsKey(writer);
   }
 
-  /** How long ago a debtor's oldest subscribe that waits was stored, or 0 for another writer. */
+  /** How long ago the oldest of a writer's subscribes that may still wait was stored. */
   long lagMillis(Account writer, long nowMillis) {
-    return has(writer) ? nowMillis - oldestMillis.getOrDefault(writer, nowMillis) : 0;
+    long millis = nowMillis - filledThroughMillis;
+    return has(writer) ? millis : Math.min(UNNAMED_MILLIS, millis);
   }
 }

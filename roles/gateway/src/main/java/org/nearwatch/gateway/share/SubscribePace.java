@@ -38,9 +38,6 @@ final class SubscribePace {
   /** How long a subscribe counts as young. */
   private static final double YOUNG_MILLIS = 500;
 
-  /** A subscribe that no matcher has named by then has been filled. */
-  private static final long ARREARS_MILLIS = 1500;
-
   /** One batch now and then is never held. */
   private static final int OCCASIONAL_FILLS = 1000;
 
@@ -94,7 +91,7 @@ final class SubscribePace {
             .mapToDouble(each -> each.status().get(Signal.POSTS_CROWDED_MILLIS))
             .max()
             .orElse(0);
-    debtors.read(roster, gateways);
+    debtors.read(roster, gateways, reviewedAtMillis);
   }
 
   /** Notes that posts are so late, though they come no faster than they used to. */
@@ -135,11 +132,11 @@ final class SubscribePace {
         (entrance, windows) -> {
           windows.young *= kept;
           windows.unfilled.review(
-              Math.max(ARREARS_MILLIS, debtors.lagMillis(entrance.writer(), nowMillis)), nowMillis);
+              debtors.lagMillis(entrance.writer(), nowMillis), nowMillis);
           if (debtors.has(entrance.writer())
               || (owesFills(windows)
                   && held.stream().anyMatch(each -> each.writer().equals(entrance.writer())))) {
-            windows.owesFillsUntilMillis = nowMillis + ARREARS_MILLIS;
+            windows.owesFillsUntilMillis = nowMillis + FillDebtors.UNNAMED_MILLIS;
           }
         });
   }
@@ -194,7 +191,7 @@ final class SubscribePace {
   /** Takes the first and the last position that some writes have got. */
   void stored(Account account, List<Write> writes, long first, long last) {
     if (writes.stream().anyMatch(FillDebtors::needsFill)) {
-      debtors.note(account.writer(), first, last, reviewedAtMillis);
+      debtors.note(account.writer(), first, last);
     }
   }
 }

@@ -10,6 +10,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Plan;
@@ -219,7 +220,7 @@ public final class Refiller {
         .figure("refill_failures_total", failures)
         .figure("refills_queued", wanting.stream().mapToLong(Needs::queued).sum())
         .figure("subscriptions_short", waiting)
-        .figure("short_wait_millis", longest);
+        .figure(Signal.SHORT_WAIT_MILLIS, longest);
     arrears.report(status, loop.nowMillis());
     if (longest >= LATE_MILLIS) {
       status.trouble(
