@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.alerts.client.AlertSink;
 import org.nearwatch.alerts.client.AlertStream;
 import org.nearwatch.alerts.protocol.Alert;
@@ -20,6 +19,7 @@ import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
+import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.delivery.SharedPost;
 import org.nearwatch.gateway.GatewayNode;
 

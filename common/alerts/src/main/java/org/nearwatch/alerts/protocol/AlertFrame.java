@@ -26,11 +26,7 @@ public final class AlertFrame {
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   public record Event(
-      long position,
-      byte[] post,
-      long previous,
-      byte[] previousAttributes,
-      List<Alert> alerts) {}
+      long position, byte[] post, long previous, byte[] previousAttributes, List<Alert> alerts) {}
 
   private final AlertPlace through;
   private final byte[] events;
@@ -82,13 +78,7 @@ public final class AlertFrame {
   public static AlertPlace read(WireReader in, List<Event> into) {
     AlertPlace through = AlertPlace.read(in);
     while (in.hasMore()) {
-      var event =
-          new Event(
-              in.varlong(),
-              in.bytes(),
-              in.varlong(),
-              in.bytes(),
-              new ArrayList<>());
+      var event = new Event(in.varlong(), in.bytes(), in.varlong(), in.bytes(), new ArrayList<>());
       Records.check(Records.POST, event.post, 0, event.post.length);
       PostFacts.checkAttributes(new WireReader(event.previousAttributes));
       for (int left = in.i32(); left > 0; left--) {

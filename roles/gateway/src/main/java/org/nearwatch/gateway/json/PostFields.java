@@ -11,8 +11,8 @@ import java.util.Arrays;
 import java.util.List;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.PostFacts.Attribute;
-import org.nearwatch.core.record.Value;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Value;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 

@@ -131,8 +131,7 @@ final class SubscribePace {
     byEntrance.forEach(
         (entrance, windows) -> {
           windows.young *= kept;
-          windows.unfilled.review(
-              debtors.lagMillis(entrance.writer(), nowMillis), nowMillis);
+          windows.unfilled.review(debtors.lagMillis(entrance.writer(), nowMillis), nowMillis);
           if (debtors.has(entrance.writer())
               || (owesFills(windows)
                   && held.stream().anyMatch(each -> each.writer().equals(entrance.writer())))) {

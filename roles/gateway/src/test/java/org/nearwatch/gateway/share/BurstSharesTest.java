@@ -22,7 +22,15 @@ class BurstSharesTest {
   private long worstMillis;
 
   @ParameterizedTest
-  @CsvSource({"true, 1.8", "false, 1.8", "true, 3", "false, 3", "true, 1.5", "false, 1.5", "false, 1.2"})
+  @CsvSource({
+    "true, 1.8",
+    "false, 1.8",
+    "true, 3",
+    "false, 3",
+    "true, 1.5",
+    "false, 1.5",
+    "false, 1.2"
+  })
   void postsAreFreshFourSecondsAfterABurstThatKeptTheNodesBusy(boolean hasKey, double capacities) {
     if (!hasKey) {
       posts.withoutKey();
