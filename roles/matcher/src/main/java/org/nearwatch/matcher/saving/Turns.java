@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.matcher.copy.Copy;
@@ -22,6 +23,12 @@ final class Turns {
   /** A faster feed than this in a period brings checkpoints forward, to bound a replay. */
   private static final long PERIOD_POSITIONS = 8_000_000;
 
+  /**
+   * Among more matchers each replays an ever smaller part of the feed, so a period may hold that
+   * many more positions.
+   */
+  private static final int MATCHERS_A_PERIOD = 75;
+
   /** Spreads any run of group ids evenly over a period. */
   private static final double GOLDEN_RATIO = 0.6180339887498949;
 
@@ -37,6 +44,8 @@ final class Turns {
   /** When each copy last stood at its checkpoint, by the wall clock. */
   private Map<Copy, Long> savedAtMillis = Map.of();
 
+  private long countedAtVersion = -1;
+  private int matchers;
   private double allowed;
   private long pacedAtMillis;
   private long pacedAtPosition;
@@ -67,10 +76,11 @@ final class Turns {
    */
   @Nullable Copy next(List<Copy> running, Plan plan, long now, long stored, long periodBytes) {
     long position = running.stream().mapToLong(copy -> copy.position).max().orElse(0);
+    long periodPositions = periodPositions(plan);
     Span paced =
         longest(
             new Span(pacedAtMillis, now, periodMillis),
-            new Span(pacedAtPosition, position, PERIOD_POSITIONS),
+            new Span(pacedAtPosition, position, periodPositions),
             new Span(pacedAtBytes, stored, periodBytes));
     allowed = Math.min(allowed + HASTE * running.size() * paced.periods(), MOST_SAVED);
     pacedAtMillis = now;
@@ -87,7 +97,7 @@ final class Turns {
         Span unsaved =
             longest(
                 new Span(since, now, periodMillis),
-                new Span(copy.durablePosition, copy.position, PERIOD_POSITIONS),
+                new Span(copy.durablePosition, copy.position, periodPositions),
                 new Span(copy.storedAtBasis, stored, periodBytes));
         if (unsaved.passes(phase(copy, plan))
             && (oldest == null || copy.durablePosition < oldest.durablePosition)) {
@@ -101,6 +111,15 @@ final class Turns {
     allowed--;
     savedAtMillis.put(oldest, now);
     return oldest;
+  }
+
+  /** It grows in whole steps, since each change shifts every phase. */
+  private long periodPositions(Plan plan) {
+    if (plan.version() != countedAtVersion) {
+      countedAtVersion = plan.version();
+      matchers = plan.withRole(Role.MATCHER).size();
+    }
+    return PERIOD_POSITIONS * Math.max(1, matchers / MATCHERS_A_PERIOD);
   }
 
   private static Span longest(Span... spans) {

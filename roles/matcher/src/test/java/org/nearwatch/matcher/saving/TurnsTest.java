@@ -19,11 +19,12 @@ import org.nearwatch.matcher.copy.Copy;
 class TurnsTest {
   private static final List<String> HOLDERS = List.of("a", "b");
 
-  @ParameterizedTest(name = "{0} positions a millisecond make a period of {1} ms")
-  @CsvSource({"40, 90000", "200, 40000"})
-  void oneCopyIsAlwaysWithinHalfAPeriodOfItsCheckpoint(long rate, long period) throws Exception {
+  @ParameterizedTest(name = "{0} positions a millisecond make a period of {1} ms on {2} matchers")
+  @CsvSource({"40, 90000, 2", "200, 40000, 2", "650, 90000, 600"})
+  void oneCopyIsAlwaysWithinHalfAPeriodOfItsCheckpoint(long rate, long period, int matchers) throws Exception {
     List<Step> steps = new ArrayList<>();
-    for (String name : HOLDERS) {
+    for (int i = 0; i < matchers; i++) {
+      String name = i < HOLDERS.size() ? HOLDERS.get(i) : "m" + i;
       NodeSpec node = new NodeSpec(name, Role.MATCHER, name, new Address(name, 1), 0);
       steps.add(new Step.PutMember(new Member(node, false)));
     }
