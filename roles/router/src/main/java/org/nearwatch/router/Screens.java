@@ -169,28 +169,44 @@ final class Screens {
 
   /** Takes the slots whose boxes for one term of a post have let it through. */
   void screen(RecordBatch batch, int post, int term, int[] hits, int from, int to) {
+    if (batch.kind(post) != Records.POST) {
+      return;
+    }
+    int row = Box.row(batch.latE7(post));
+    int column = Box.column(batch.lonE7(post));
     for (int hit = from; hit < to; hit++) {
       Screen screen = screens.get(key(hits[hit], batch.term(term)));
-      if (screen != null && batch.kind(post) == Records.POST) {
-        screen(batch, post, term, screen, hit);
+      // In a small cluster most posts lie in the older box. To count those took a third of a router.
+      if (screen != null && !Disc.containsCell(screen.box(), row, column)) {
+        hits[hit] = mayBeNeeded(batch, post, term, screen, hit) ? hits[hit] : stop();
       }
     }
   }
 
-  private void screen(RecordBatch batch, int post, int term, Screen screen, int hit) {
+  /** Counts the post, and notes it for the end of the tick unless nearer ones have come already. */
+  private boolean mayBeNeeded(RecordBatch batch, int post, int term, Screen screen, int hit) {
     if (vectorsPost != batch.position(post)) {
       vectorsPost = batch.position(post);
       Sphere.unitVector(batch.latE7(post), batch.lonE7(post), vector, 0);
     }
+    boolean needed = false;
     for (Newcomer newcomer : screen.newcomers()) {
-      newcomer.count(batch, post, term, newcomer.rank(vector, 0), turn);
+      double rank = newcomer.rank(vector, 0);
+      newcomer.count(batch, post, term, rank, turn);
+      needed |= newcomer.mayTake(vectorsPost, rank, turn);
     }
-    if (!Disc.contains(screen.box(), batch.latE7(post), batch.lonE7(post))) {
+    if (needed) {
       doubtfulHits.add(hit);
       doubtfulScreens.add(screen);
       doubtfulPosts.add(vectorsPost);
       doubtfulVectors.addElements(doubtfulVectors.size(), vector);
     }
+    return needed;
+  }
+
+  private int stop() {
+    stopped++;
+    return STOPPED;
   }
 
   /** Ends the tick, and marks the hits that nobody needs as {@link #STOPPED}. */
@@ -202,8 +218,7 @@ final class Screens {
         needed |= newcomer.mayTake(doubtfulPosts.getLong(i), rank, turn);
       }
       if (!needed) {
-        hits[doubtfulHits.getInt(i)] = STOPPED;
-        stopped++;
+        hits[doubtfulHits.getInt(i)] = stop();
       }
     }
   }

@@ -70,7 +70,11 @@ public final class Disc {
 
   /** For a disc or a plain box. */
   public static boolean contains(long box, int latE7, int lonE7) {
-    return Box.contains(box, latE7, lonE7) && !cutsOff(box, Box.row(latE7), Box.column(lonE7));
+    return containsCell(box, Box.row(latE7), Box.column(lonE7));
+  }
+
+  public static boolean containsCell(long box, int row, int column) {
+    return Box.containsCell(box, row, column) && !cutsOff(box, row, column);
   }
 
   /** About how many cells a disc or a plain box lets through. */
