@@ -176,7 +176,8 @@ final class Screens {
     int column = Box.column(batch.lonE7(post));
     for (int hit = from; hit < to; hit++) {
       Screen screen = screens.get(key(hits[hit], batch.term(term)));
-      // In a small cluster most posts lie in the older box. To count those took a third of a router.
+      // In a small cluster most posts lie in the older box. To count those took a third of a
+      // router.
       if (screen != null && !Disc.containsCell(screen.box(), row, column)) {
         hits[hit] = mayBeNeeded(batch, post, term, screen, hit) ? hits[hit] : stop();
       }

@@ -21,7 +21,8 @@ class TurnsTest {
 
   @ParameterizedTest(name = "{0} positions a millisecond make a period of {1} ms on {2} matchers")
   @CsvSource({"40, 90000, 2", "200, 40000, 2", "650, 90000, 600"})
-  void oneCopyIsAlwaysWithinHalfAPeriodOfItsCheckpoint(long rate, long period, int matchers) throws Exception {
+  void oneCopyIsAlwaysWithinHalfAPeriodOfItsCheckpoint(long rate, long period, int matchers)
+      throws Exception {
     List<Step> steps = new ArrayList<>();
     for (int i = 0; i < matchers; i++) {
       String name = i < HOLDERS.size() ? HOLDERS.get(i) : "m" + i;
