@@ -183,6 +183,7 @@ The rest is by subject: [the whole system](#the-whole-system),
 
 ## The gateway
 
+- [gateway-market](gateway-market.md): A gateway's floor in the market, what was trimmed, and the parts of a write's wait.
 - [gateway-floor](gateway-floor.md): A gateway's cost against its roofline, and native transports.
 - [gateway-parsing-and-rendering](gateway-parsing-and-rendering.md): What a line and an event cost.
 - [gateway-http](gateway-http.md): Chunked streams, gzip bodies, and the rest of RFC 9110 and 9112.
