@@ -25,6 +25,10 @@ With the store 400 ms away, that test allows a refill 600 ms of simulated time. 
 shard by shard, and its own answer was thrown away. With the first whole answer counting, a refill takes 427 to 451 ms beside 6,000 that wake. The test's withdrawals had also hit the crowd's own results, so that hundreds that had
 woken needed refills with the same right (840 ms). The awake result now has posts of its own.
 
+**A watch's first result.** A wake is two questions and two trips through the log, and each trip adds the matcher's lag. So a new watch of a sleeper is now sent a recall first, as a read is, and then held.
+With the log 400 ms away, its first result comes within 300 ms of simulated time. That costs a third question, so a copy has only four under way, and a crowd waits for its wakes as before.
+A newcomer with `existing` gets none: its fill is one trip, and is shared with its neighbours'.
+
 **Sleep took more heap.** A sleeper's block has another size than its awake one, and the engine let freed blocks reach 75% before it compacted. So with subscriptions of one shape, `FullMatchersWithStoreIT` had 1,160 bytes for each once
 all slept, and 970 with two thirds asleep. Gateways had admitted them while awake, and the survivors could not take a lost matcher's groups. Now those blocks may reach an eighth, and an engine that allows sleep counts that eighth from the start.
 To keep a block's size through a sleep would need no compaction, but every awake record would have to carry its words.

@@ -49,6 +49,23 @@ class MassWakeTest {
     bazaar.await("all results", () -> Math.min(own.progress(), many.progress()) >= end);
   }
 
+  @Test
+  void oneSleepersFirstResultDoesNotWaitForTheLog() {
+    bazaar.write(Bazaar.each(2, 5, Bazaar::lamp));
+    Subscription sleeper = bazaar.subscribe(/* existing= */ true);
+    bazaar.await("its sleep", () -> sleeper.naps.beganBetween(0, bazaar.feed.end()));
+    bazaar.world.runFor(1000);
+    bazaar.delay(Role.MATCHER, Role.LOG, 400);
+
+    CheckedStream stream = watch(List.of(sleeper));
+    bazaar.world.runFor(300);
+
+    assertThat(stream.matchesSent()).isEqualTo(1);
+    long nearer = bazaar.write(Bazaar.lamp(1));
+    bazaar.await("the nearer lamp", () -> stream.progress() >= nearer);
+    assertThat(stream.matchesSent()).isEqualTo(2);
+  }
+
   /** Withdraws its match and its spare, of which the nearer has this number. */
   private long refillMillis(Subscription awake, int lamp) {
     bazaar.write(Bazaar.each(lamp, lamp + 1, Bazaar::withdrawal));

@@ -12,6 +12,7 @@ import org.nearwatch.delivery.Hindsight;
 import org.nearwatch.engine.DatedResult;
 import org.nearwatch.engine.Retrospect;
 import org.nearwatch.engine.SubscriptionView;
+import org.nearwatch.engine.Want;
 
 /**
  * Gets from {@link Hindsight} what one copy's watches need and its engine cannot tell.
@@ -27,6 +28,9 @@ final class Recalls {
 
   /** No stream stands at a cut for longer. */
   private static final long PATIENCE_MILLIS = 1300;
+
+  /** For each copy. A crowd that wakes at once would double the store's work, and delay reads. */
+  private static final int MOST_PREVIEWS = 4;
 
   /** A result as of the end of a tick. */
   static final class Recall {
@@ -47,6 +51,8 @@ final class Recalls {
 
   /** The watches that have not had their present result since they began to wait. */
   private final Map<Request, ArrayDeque<Recall>> waiting = new LinkedHashMap<>();
+
+  private int previews;
 
   Recalls(Loop loop, Hindsight hindsight) {
     this.loop = loop;
@@ -186,6 +192,37 @@ final class Recalls {
               done.run();
             });
     return true;
+  }
+
+  /**
+   * Recalls a sleeper for a watch that has had no result yet. That takes as long as a read, where
+   * its wake and its fill each go through the log. The watch must be linked already.
+   */
+  void preview(Request watch) {
+    if (watch.isRead || watch.known > 0 || watch.wasPreviewed || previews == MOST_PREVIEWS) {
+      return;
+    }
+    Want want = watch.copy.engine.want(watch.subscription);
+    if (want == null || !want.isAsleep() || !hindsight.forReads().isPrompt()) {
+      return;
+    }
+    watch.wasPreviewed = true;
+    previews++;
+    Recall recall = begin(watch);
+    SubscriptionView view = Objects.requireNonNull(watch.copy.engine.view(watch.subscription));
+    hindsight
+        .forReads()
+        .recall(
+            question(watch, recall, view),
+            result -> {
+              previews--;
+              recall.result = result;
+              if (result == null) {
+                end(watch, recall);
+              } else if (recall.equals(next(watch))) {
+                watch.copy.relieve(watch);
+              }
+            });
   }
 
   /** What the watch is to be sent before its present result. */

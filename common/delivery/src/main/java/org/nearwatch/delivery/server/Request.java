@@ -75,6 +75,9 @@ final class Request implements WarmedMap.Value {
   /** Of a read of a dormant result: what the store was asked. With no result, it could not tell. */
   Recalls.@Nullable Recall recalled;
 
+  /** The store has been asked for its first result, which was asleep. */
+  boolean wasPreviewed;
+
   /** How many watches its stream has. */
   int width;
 

@@ -117,6 +117,7 @@ final class ServedCopy {
   void awaitFill(Request request) {
     follow(request, State.SHORT);
     recalls.add(request);
+    recalls.preview(request);
   }
 
   private void follow(Request request, State next) {
