@@ -56,6 +56,34 @@ class FillFloodTest {
     assertThat(outcomes).filteredOn(each -> !each.isInFeed()).isEmpty();
   }
 
+  /** The store is slow for the first 2 s of a surge of 3,000 a second, and then keeps up. */
+  @Test
+  void aSlowMomentOfTheStoreLeavesNoQueueAtTheDoor() {
+    bazaar.write(Bazaar.each(1, 4, Bazaar::lamp));
+    bazaar.delay(Role.STORE, Role.MATCHER, 700);
+    long[] worstMillis = {0};
+    for (int batch = 0; batch < 160; batch++) {
+      long began = bazaar.world.nowMillis();
+      subscribe(
+          Payer.ofToken("surge"),
+          150,
+          outcomes -> {
+            flooded += (int) outcomes.stream().filter(Outcome::isInFeed).count();
+            worstMillis[0] = Math.max(worstMillis[0], bazaar.world.nowMillis() - began);
+          });
+      if (batch == 40) {
+        bazaar.delay(Role.STORE, Role.MATCHER, 0);
+      } else if (batch == 110) {
+        assertThat(worstMillis[0]).as("the wait in the slow moment").isBetween(500L, 3000L);
+        worstMillis[0] = 0;
+      }
+      bazaar.world.runFor(50);
+    }
+
+    assertThat(flooded).as("stored by its end").isGreaterThan(155 * 150);
+    assertThat(worstMillis[0]).as("the wait in its last 2.5 s").isLessThan(100);
+  }
+
   /** About 3,300 a second, if it is not held. */
   private void flood(Payer payer) {
     subscribe(
