@@ -10,6 +10,7 @@ import org.nearwatch.lab.gateway.GatewayBench;
 import org.nearwatch.lab.gateway.StormBench;
 import org.nearwatch.lab.placement.PlacementBench;
 import org.nearwatch.lab.routing.RoutingBench;
+import org.nearwatch.lab.words.PluralsTrial;
 import org.nearwatch.workload.GenerateCommand;
 import picocli.CommandLine;
 
@@ -24,6 +25,7 @@ public final class BenchMain {
             .addSubcommand(new PlacementBench())
             .addSubcommand(new RoutingBench())
             .addSubcommand(new AlertBench())
+            .addSubcommand(new PluralsTrial())
             .addSubcommand(new GatewayBench())
             .addSubcommand(new StormBench())
             .addSubcommand(new DeliveryBench());
