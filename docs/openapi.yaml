@@ -137,7 +137,8 @@ paths:
     post:
       operationId: claim
       summary: End a source's earlier writers
-      security: [{ post: [] }, { operate: [] }]
+      description: A subscribe token may claim only a source whose name begins with "client:".
+      security: [{ post: [] }, { subscribe: [] }, { operate: [] }]
       parameters:
         - { $ref: "#/components/parameters/Source" }
       requestBody:
@@ -226,6 +227,36 @@ paths:
         "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/NotFound" }
         "410": { $ref: "#/components/responses/Gone" }
+        "429": { $ref: "#/components/responses/Busy" }
+        "431": { $ref: "#/components/responses/LongHeaders" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+        default: { $ref: "#/components/responses/Other" }
+    put:
+      operationId: resubscribe
+      summary: Put another search in a subscription's place
+      description: A field that is left out is gone, except for owner. Another owner gets 409. It needs a store.
+      security: [{ subscribe: [] }, { operate: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/Id" }
+        - { $ref: "#/components/parameters/Seen" }
+        - { $ref: "#/components/parameters/Fence" }
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Resubscription" } } }
+      responses:
+        "200":
+          description: The new search holds from this position on.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Receipt" } } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/NoCredential" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "408": { $ref: "#/components/responses/Stalled" }
+        "409": { $ref: "#/components/responses/Conflict" }
+        "410": { $ref: "#/components/responses/Gone" }
+        "412": { $ref: "#/components/responses/Late" }
+        "415": { $ref: "#/components/responses/UnknownCoding" }
+        "428": { $ref: "#/components/responses/Undated" }
         "429": { $ref: "#/components/responses/Busy" }
         "431": { $ref: "#/components/responses/LongHeaders" }
         "503": { $ref: "#/components/responses/Unavailable" }
@@ -958,6 +989,10 @@ components:
           additionalProperties: false
           required: [bbox]
           properties: { bbox: { description: "West, south, east and north. It crosses the antimeridian if west is greater than east.", type: array, minItems: 4, maxItems: 4, items: { type: number } } }
+    Language:
+      description: Each word of `keywords`, `all` and `none` also finds its singular and plural.
+      type: string
+      enum: [de, en, es, fr, it, nl, pt]
     Alerting:
       description: Every new match alerts, and so does a fall in the attribute that drop names. It needs a store.
       type: object
@@ -1008,6 +1043,7 @@ components:
         area: { oneOf: [{ $ref: "#/components/schemas/Area" }, { type: "null" }] }
         all: { oneOf: [{ $ref: "#/components/schemas/All" }, { type: "null" }] }
         none: { oneOf: [{ $ref: "#/components/schemas/Keywords" }, { type: "null" }] }
+        language: { oneOf: [{ $ref: "#/components/schemas/Language" }, { type: "null" }] }
         existing: { type: [boolean, "null"] }
         alert: { oneOf: [{ $ref: "#/components/schemas/Alerting" }, { type: "null" }] }
         paused: { type: [boolean, "null"] }
@@ -1033,6 +1069,11 @@ components:
         since: { oneOf: [{ $ref: "#/components/schemas/Position" }, { type: "null" }], description: Refuses this claim if the source was claimed after it. }
         age_ms: { type: [integer, "null"], minimum: 0, maximum: 1000000000000, description: How long ago the job began. }
         began_by_ms: { type: [integer, "null"], minimum: 0, description: "A time by which the job had begun, in milliseconds since 1970." }
+    Resubscription:
+      unevaluatedProperties: false
+      allOf:
+        - { type: object, properties: { id: { $ref: "#/components/schemas/OptionalName", description: The one in the path. } } }
+        - { $ref: "#/components/schemas/SubscriptionFields" }
     BatchLine:
       unevaluatedProperties: false
       properties:
@@ -1047,6 +1088,9 @@ components:
         - { type: object, required: [op, id], properties: { op: { const: withdraw }, id: { $ref: "#/components/schemas/Name" }, key: { $ref: "#/components/schemas/OptionalName" } } }
         - allOf:
             - { type: object, required: [op], properties: { op: { const: subscribe } } }
+            - { $ref: "#/components/schemas/SubscriptionFields" }
+        - allOf:
+            - { type: object, required: [op, id], properties: { op: { const: resubscribe }, id: { $ref: "#/components/schemas/Name" } } }
             - { $ref: "#/components/schemas/SubscriptionFields" }
         - { type: object, required: [op, id], properties: { op: { const: unsubscribe }, id: { $ref: "#/components/schemas/Name" } } }
 
@@ -1078,6 +1122,7 @@ components:
         area: { $ref: "#/components/schemas/Area" }
         all: { $ref: "#/components/schemas/All" }
         none: { $ref: "#/components/schemas/Keywords" }
+        language: { $ref: "#/components/schemas/Language" }
         existing: { type: boolean }
         alert: { $ref: "#/components/schemas/Alerting" }
         paused: { type: boolean }
@@ -1091,7 +1136,7 @@ components:
             - { type: object, required: [op], properties: { op: { const: post } } }
             - { $ref: "#/components/schemas/StoredPostFields" }
         - allOf:
-            - { type: object, required: [op, position], properties: { op: { const: subscribe }, position: { $ref: "#/components/schemas/Position" }, key: { $ref: "#/components/schemas/Name" } } }
+            - { type: object, required: [op, position], properties: { op: { enum: [subscribe, resubscribe] }, position: { $ref: "#/components/schemas/Position" }, key: { $ref: "#/components/schemas/Name" } } }
             - { $ref: "#/components/schemas/StoredSubscriptionFields" }
         - { type: object, required: [op, id, position], properties: { op: { const: unsubscribe }, id: { type: string }, position: { $ref: "#/components/schemas/Position" }, subscribe: { $ref: "#/components/schemas/Position", description: "Where the subscription was made. Given if `id` is empty, since no store node could read it." }, reason: { const: expired } } }
         - { $ref: "#/components/schemas/Removal" }

@@ -209,6 +209,7 @@ The rest is by subject: [the whole system](#the-whole-system),
 - [words-definition](words-definition.md): One page defines what a keyword finds, and which keywords are refused.
 - [words-models-and-apostrophes](words-models-and-apostrophes.md): a letter after a number, and apostrophes that are left out.
 - [expiry-is-no-news](expiry-is-no-news.md): A post whose expiry alone changes names its origin, and alerts nobody.
+- [words-plurals](words-plurals.md): Singulars and plurals are spellings of the keyword, by tables that beat the stemmers.
 - [words-joints](words-joints.md): A post stores its joints once, and the lookup walks them.
 - [long-posts](long-posts.md): Three slow paths that real listings took.
 
@@ -739,6 +740,7 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [a-day-of-feed](a-day-of-feed.md): What thousands of files cost a log node's start.
 - [alert-output](alert-output.md): How searches that match everything are kept from delaying everyone's alerts.
 - [expiring-searches](expiring-searches.md): The sweep ends a search; how streams learn why; a passed time that may be a retry.
+- [changing-a-search](changing-a-search.md): How the log knows that an edit came too late; moved pins, pauses and distances.
 - [sleeping-subscriptions](sleeping-subscriptions.md): Unwatched results are not kept up; how copies agree on who is watched; newcomers.
 - [reading-sleepers](reading-sleepers.md): A matcher reads a sleeper from the store's past, and asks how far to wake one.
 - [alert-speed](alert-speed.md): What made alerts and forward faster, and what is left.

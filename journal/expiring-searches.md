@@ -33,7 +33,7 @@ the table of expiries that met its range, and so the sweep of the whole shard.
 This does not let the shard's other searches alert meanwhile. Nothing tells what the lost one would have matched, and a reader that had passed those posts would never be given them after a mend.
 Its expiry does end that wait.
 
-## For changing a search in place
+## With a change in place
 
-An edit that puts off the expiry will race with the sweep. The unsubscribe must then name the version that it was made from, as a revision does,
-and the table must have the revision's expiry in place of the subscribe's. Today's revisions only respell, and keep the expiry.
+An edit that puts off the expiry races with the sweep. So an expiry, blind or not, goes to the log [inside an edit](changing-a-search.md), as a revision does,
+and the table has the revision's expiry in place of the subscribe's.

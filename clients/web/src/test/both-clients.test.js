@@ -25,6 +25,7 @@ const WRITES = {
   putUnder: (client, fence) => client.put({ id: "a", fence }),
   withdraw: (client, id) => client.withdraw(id),
   subscribe: (client, key) => client.subscribe({ ...SEARCH, key }),
+  resubscribe: (client, id) => client.resubscribe(id, SEARCH),
   unsubscribe: (client, id) => client.unsubscribe(id),
   price: (client, number) => client.put({ ...POST, id: "a", attributes: { price: Number(number) } }),
   data: (client, number) => client.post({ ...POST, data: [Number(number)] }),

@@ -81,6 +81,10 @@ export type Subscription = {
      */
     none?: string[];
     /**
+     * Keywords find their singulars and plurals too: de, en, es, fr, it, nl or pt.
+     */
+    language?: string;
+    /**
      * Live posts from before count too. The cluster needs a store.
      */
     existing?: boolean;
@@ -318,6 +322,7 @@ export type Watch = {
  * @property {Record<string, Condition>} [where] By attribute.
  * @property {(string | string[])[]} [all] A match also mentions each of these, and one of each list.
  * @property {string[]} [none] A match mentions none of these.
+ * @property {string} [language] Keywords find their singulars and plurals too: de, en, es, fr, it, nl or pt.
  * @property {boolean} [existing] Live posts from before count too. The cluster needs a store.
  * @property {string} [owner] Your own label, such as a user's id.
  * @property {{drop?: string}} [alert] Every new match alerts, and so does a fall in the attribute `drop`.
@@ -452,6 +457,13 @@ export declare class Nearwatch {
     livePost(id: string): Promise<Omit<Match, "distance_m"> | undefined>;
     /** @param {Subscription} subscription */
     subscribe(subscription: Subscription): Promise<import("./nearwatch.js").Receipt>;
+    /**
+     * Puts another search in a subscription's place. A field that is left out is gone, except for `owner`. Its id, read
+     * tokens and watches go on. The cluster needs a store.
+     * @param {string} id
+     * @param {Subscription | Subscribed} subscription As for a subscribe, or as it was read or listed.
+     */
+    resubscribe(id: string, subscription: Subscription | Subscribed): Promise<import("./nearwatch.js").Receipt>;
     /** @param {string} id */
     unsubscribe(id: string): Promise<import("./nearwatch.js").Receipt>;
     /**

@@ -52,6 +52,7 @@ export { NearwatchError };
  * @property {Record<string, Condition>} [where] By attribute.
  * @property {(string | string[])[]} [all] A match also mentions each of these, and one of each list.
  * @property {string[]} [none] A match mentions none of these.
+ * @property {string} [language] Keywords find their singulars and plurals too: de, en, es, fr, it, nl or pt.
  * @property {boolean} [existing] Live posts from before count too. The cluster needs a store.
  * @property {string} [owner] Your own label, such as a user's id.
  * @property {{drop?: string}} [alert] Every new match alerts, and so does a fall in the attribute `drop`.
@@ -224,6 +225,19 @@ export class Nearwatch {
   /** @param {Subscription} subscription */
   subscribe(subscription) {
     return this.#writes.add({ ...subscription, op: "subscribe", key: subscription.key ?? randomName() });
+  }
+
+  /**
+   * Puts another search in a subscription's place. A field that is left out is gone, except for `owner`. Its id, read
+   * tokens and watches go on. The cluster needs a store.
+   * @param {string} id
+   * @param {Subscription | Subscribed} subscription As for a subscribe, or as it was read or listed.
+   */
+  resubscribe(id, subscription) {
+    const { since, position, matches, ...fields } = /** @type {Subscription & Partial<Subscribed & Result>} */ (
+      subscription
+    );
+    return this.#writes.add({ ...fields, op: "resubscribe", id, key: fields.key ?? randomName() });
   }
 
   /** @param {string} id */

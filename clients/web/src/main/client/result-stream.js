@@ -317,7 +317,7 @@ export class ResultStream {
 }
 
 /**
- * A lost history may have had another post at the same position.
+ * A lost history may have had another post at the same position, and a search may have moved.
  * @param {Match} old
  * @param {Match} match
  */
@@ -332,6 +332,7 @@ function isSameMatch(old, match) {
       each.data,
       each.attributes,
       each.expires_at,
+      each.distance_m,
     ]);
   return old === match || (old.position === match.position && fields(old) === fields(match));
 }

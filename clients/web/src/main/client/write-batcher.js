@@ -33,7 +33,7 @@ export class WriteBatcher {
       }
       const line = {
         json,
-        postId: write.op.endsWith("subscribe") ? undefined : String(write.id),
+        target: write.op === "subscribe" || write.op === "unsubscribe" ? undefined : String(write.id),
         freesRoom: write.op === "unsubscribe" || write.op === "withdraw",
         fence: write.fence ?? undefined,
         since: performance.now(),

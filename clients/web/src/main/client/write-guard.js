@@ -56,7 +56,7 @@ export class WriteGuard {
   async send(gateway, lines) {
     this.#source ||= `client:${randomName()}`;
     try {
-      if (this.#open.size > 0 && lines.some(({ postId }) => postId !== undefined)) {
+      if (this.#open.size > 0 && lines.some(({ target }) => target !== undefined)) {
         for (const fence of this.#open) await this.#close(gateway, fence);
       }
       if (Math.abs(Date.now() - this.#seenAt) > FRESH_MS) await this.#refresh(gateway);
@@ -146,7 +146,7 @@ export class WriteGuard {
    */
   doubt(line) {
     line.inDoubt = true;
-    const isHarmlessTwice = line.freesRoom && line.postId === undefined;
+    const isHarmlessTwice = line.freesRoom && line.target === undefined;
     if (!isHarmlessTwice) line.latestDate = Math.min(line.latestDate, this.#seen);
   }
 
@@ -178,7 +178,7 @@ export class WriteGuard {
    */
   giveUp(line, cause) {
     const fence = String(line.fence ?? this.#fence);
-    if (line.inDoubt && line.postId !== undefined && FENCE.test(fence)) this.#open.add(fence);
+    if (line.inDoubt && line.target !== undefined && FENCE.test(fence)) this.#open.add(fence);
     line.reject(line.inDoubt ? afterDoubt(cause) : cause);
   }
 }

@@ -9,7 +9,8 @@ import { WriteGuard } from "./write-guard.js";
 /**
  * @typedef {object} Line A write, from the call to its outcome.
  * @property {string} json
- * @property {string | undefined} postId Of a post, a put or a withdrawal. The writes to one id never change places.
+ * @property {string | undefined} target The id of a post, or of a subscription that it changes. The writes to one id
+ *   never change places.
  * @property {boolean} freesRoom An unsubscribe or a withdrawal, which a full cluster still takes.
  * @property {string | undefined} fence Its own source and epoch, in place of the client's.
  * @property {number} since When its patience began.
@@ -114,11 +115,11 @@ export class WriteQueue {
     const others = [];
     const waitingIds = new Set();
     for (const line of this.#queue) {
-      if (line.freesRoom && !waitingIds.has(line.postId)) {
+      if (line.freesRoom && !waitingIds.has(line.target)) {
         ahead.push(line);
       } else {
         others.push(line);
-        if (line.postId !== undefined) waitingIds.add(line.postId);
+        if (line.target !== undefined) waitingIds.add(line.target);
       }
     }
     this.#queue = ahead.concat(others);
@@ -200,8 +201,8 @@ export class WriteQueue {
     const lastStored = answers.map(isStored).lastIndexOf(true);
     const lastStoredOf = new Map();
     if (!answers.every(isStored)) {
-      for (const [i, { postId }] of lines.entries()) {
-        if (postId !== undefined && isStored(answers[i])) lastStoredOf.set(postId, i);
+      for (const [i, { target }] of lines.entries()) {
+        if (target !== undefined && isStored(answers[i])) lastStoredOf.set(target, i);
       }
     }
     const open = [];
@@ -224,10 +225,10 @@ export class WriteQueue {
       if (isFinal && refused.status !== 403) {
         // The fault is in the write itself, so no earlier try stored it either.
         line.reject(refused);
-      } else if (isFinal || lastStoredOf.get(line.postId) > i) {
+      } else if (isFinal || lastStoredOf.get(line.target) > i) {
         // Sent again, it would undo the later write to its post.
         this.#guard.giveUp(line, refused);
-      } else if (!this.#refused || line.postId !== undefined || isOwnFence || (i > lastStored && !error.singly)) {
+      } else if (!this.#refused || line.target !== undefined || isOwnFence || (i > lastStored && !error.singly)) {
         open.push(line);
         failure = refused;
       } else if (this.#isOutOfPatience(line) || !this.#refused.offer(line)) {

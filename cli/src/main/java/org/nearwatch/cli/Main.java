@@ -62,6 +62,7 @@ public final class Main {
           RestoreCommand.class,
           RecoverCommand.class,
           WriteCommand.SubscribeCommand.class,
+          WriteCommand.ResubscribeCommand.class,
           WriteCommand.PostCommand.class,
           WatchCommand.class,
           ForwardCommand.class,

@@ -30,7 +30,7 @@ public final class AlertOptions {
       description =
           "Share of those that edit a search; the rest subscribe and unsubscribe"
               + " (${DEFAULT-VALUE}).")
-  public double inPlaceShare = 0;
+  public double inPlaceShare = 0.5;
 
   @Option(
       names = "--area-share",

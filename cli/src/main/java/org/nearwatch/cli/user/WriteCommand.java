@@ -160,7 +160,7 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
       require(
           file == null,
           "--lifetime would make a FILE's rows differ at each load; give it a column expires_at"
-              + (kind() == WriteKind.SUBSCRIBE
+              + (this instanceof SubscribeCommand
                   ? "."
                   : ", or set the cluster's post_lifetime_seconds."));
       Instant now = Instant.now().truncatedTo(ChronoUnit.MILLIS);
@@ -223,7 +223,7 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
 
   /** {@code nearwatch subscribe}. */
   @Command(name = "subscribe", description = "Subscribe once, or from a file, and print the ids.")
-  public static final class SubscribeCommand extends WriteCommand {
+  public static sealed class SubscribeCommand extends WriteCommand {
     @Option(
         names = {"-k", "--k"},
         description = "How many of the nearest posts to keep: 1 to 20.")
@@ -260,6 +260,11 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
     List<String> none = new ArrayList<>();
 
     @Option(
+        names = "--language",
+        description = "Find singulars and plurals too: de, en, es, fr, it, nl or pt.")
+    @Nullable String language;
+
+    @Option(
         names = "--existing",
         description = "Count live posts from before too. The cluster needs a store.")
     @Nullable Boolean existing;
@@ -276,7 +281,7 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
         description = "The same, and for a fall in this attribute too.")
     @Nullable String drop;
 
-    @Option(names = "--paused", description = "Begin with its alerts off.")
+    @Option(names = "--paused", description = "Turn its alerts off.")
     @Nullable Boolean paused;
 
     @Option(
@@ -297,6 +302,7 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
           .put("key", key)
           .put("within_m", within)
           .put("existing", existing)
+          .put("language", language)
           .put("owner", owner)
           .put("paused", paused);
       if (alert || drop != null) {
@@ -310,6 +316,28 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
         Keywords.in(typed).forEach(fields.withArrayProperty("all").addArray()::add);
       }
       putKeywords(fields, "none", none);
+    }
+  }
+
+  /** {@code nearwatch resubscribe}. */
+  @Command(
+      name = "resubscribe",
+      description =
+          "Put another search in the place of a subscription's, or of each in a file. The cluster"
+              + " needs a store.")
+  public static final class ResubscribeCommand extends SubscribeCommand {
+    @Option(names = "--id", description = "The subscription's id.")
+    @Nullable String id;
+
+    @Override
+    WriteKind kind() {
+      return WriteKind.RESUBSCRIBE;
+    }
+
+    @Override
+    void addOwnFields(ObjectNode fields) {
+      super.addOwnFields(fields.put("id", id));
+      require(id != null || file != null, "Give an --id, or a FILE.");
     }
   }
 }

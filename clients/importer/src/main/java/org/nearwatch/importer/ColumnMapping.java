@@ -311,7 +311,7 @@ final class ColumnMapping {
     if (columns.isEmpty() && field.equals("text")) {
       columns.addAll(called("title", names));
       columns.addAll(called("description", names));
-    } else if (columns.isEmpty() && field.equals("key")) {
+    } else if (columns.isEmpty() && field.equals("key") && kind == WriteKind.SUBSCRIBE) {
       columns.addAll(called("id", names));
     } else if (columns.isEmpty() && field.contains("_")) {
       columns.addAll(unchosen(names, name -> lettersOf(name).equals(lettersOf(field))));

@@ -20,6 +20,8 @@ import org.nearwatch.client.Match;
 import org.nearwatch.client.Nearwatch;
 import org.nearwatch.client.NearwatchException;
 import org.nearwatch.client.Receipt;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.feed.SourceClaim;
 import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.Keeping;
@@ -110,6 +112,7 @@ public interface Destination {
         case POST -> client.post(fields);
         case PUT -> claim == null ? client.put(fields) : claim.put(fields);
         case SUBSCRIBE -> client.subscribe(fields);
+        case RESUBSCRIBE -> client.resubscribe(fields);
       };
     }
 
@@ -160,8 +163,9 @@ public interface Destination {
     /** A table that doubles takes up to 64 bytes for each, and gets at most half of the heap. */
     private static final int HEAP_BYTES_A_NAME = 128;
 
+    private final Seal seal = new Seal(new byte[32]);
     private final WriteParser parser =
-        new WriteParser(new SplittableRandom(), () -> new Seal(new byte[32]), () -> Keeping.STORE);
+        new WriteParser(new SplittableRandom(), () -> seal, () -> Keeping.STORE);
 
     /** For each id or key, the digest of its first write. */
     private final Long2LongOpenHashMap digests = new Long2LongOpenHashMap();
@@ -232,7 +236,13 @@ public interface Destination {
     /** Throws the {@link Problem} with which a gateway would answer. */
     Line.Good check(WriteKind kind, ObjectNode fields) {
       ObjectNode write = Json.MAPPER.createObjectNode().put("op", kind.op());
-      byte[] line = Json.line(write.setAll(fields)).getBytes(UTF_8);
+      write.setAll(fields);
+      if (kind == WriteKind.RESUBSCRIBE && fields.hasNonNull("id")) {
+        // Only its cluster can open an id, so each gets another that this parser can.
+        long position = 1 + (Records.idHash(fields.get("id").asText().getBytes(UTF_8)) >>> 12);
+        write.put("id", seal.idOf(new SubscriptionKey(position, 0, 0, 0, 0)));
+      }
+      byte[] line = Json.line(write).getBytes(UTF_8);
       return parser.parse(null, line, 0, line.length);
     }
   }

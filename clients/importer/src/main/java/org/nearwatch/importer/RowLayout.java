@@ -33,7 +33,16 @@ record RowLayout(
   private static final String UNNAMED = "column ";
   private static final Set<String> OF_WORDS = Set.of("text", "keywords", "all", "none");
   private static final Set<String> WITHOUT_TEXTS =
-      Set.of("expires_at", "within_m", "area", "where", "existing", "k", "alert", "paused");
+      Set.of(
+          "expires_at",
+          "within_m",
+          "area",
+          "where",
+          "existing",
+          "k",
+          "alert",
+          "paused",
+          "language");
 
   /** The name of a column whose header is empty. */
   static String unnamed(int column) {

@@ -2,12 +2,14 @@ package org.nearwatch.importer;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /** What a file's rows are. */
 public enum WriteKind {
   POST,
   PUT,
-  SUBSCRIBE;
+  SUBSCRIBE,
+  RESUBSCRIBE;
 
   private static final List<String> OF_A_POST =
       List.of("id", "lat", "lon", "text", "keywords", "attributes", "expires_at", "data");
@@ -24,12 +26,16 @@ public enum WriteKind {
           "where",
           "all",
           "none",
+          "language",
           "existing",
           "owner",
           "alert",
           "paused",
           "expires_at",
           "data");
+
+  private static final List<String> OF_A_CHANGE =
+      Stream.concat(Stream.of("id"), OF_A_SUBSCRIPTION.stream()).toList();
 
   private final String op = name().toLowerCase(Locale.ROOT);
 
@@ -45,6 +51,7 @@ public enum WriteKind {
     return switch (this) {
       case POST, PUT -> OF_A_POST;
       case SUBSCRIBE -> OF_A_SUBSCRIPTION;
+      case RESUBSCRIBE -> OF_A_CHANGE;
     };
   }
 
@@ -59,6 +66,8 @@ public enum WriteKind {
       case POST, PUT -> List.of(List.of("text", "keywords"));
       case SUBSCRIBE ->
           List.of(List.of("keywords", "where", "all", "within_m", "area"), List.of("k", "alert"));
+      case RESUBSCRIBE ->
+          Stream.concat(Stream.of(List.of("id")), SUBSCRIBE.neededColumns().stream()).toList();
     };
   }
 }

@@ -66,6 +66,14 @@ class RowsTest {
   }
 
   @Test
+  void aChangeOfASearchNeedsItsId() throws Exception {
+    assertThat(read(WriteKind.RESUBSCRIBE, "id,lat,lon,keywords,k,paused\ns1,1,2,bike,5,true"))
+        .containsExactly("2 {'id':'s1','lat':1,'lon':2,'keywords':['bike'],'k':5,'paused':true}");
+    assertThatThrownBy(() -> read(WriteKind.RESUBSCRIBE, "lat,lon,keywords,k\n1,2,bike,5"))
+        .hasMessageContaining("id");
+  }
+
+  @Test
   void aBadRowFailsAloneAndNamesItsLine() throws Exception {
     String file = "Sale\nlat,lon,text,price\n1,2,\"two\nlines\",80\n\nn/a,52 E,x,\n\n3,4,y,";
     assertThat(read(WriteKind.POST, file))

@@ -168,6 +168,21 @@ public final class Nearwatch implements AutoCloseable {
     return writes.add("subscribe", "key", subscription, null);
   }
 
+  /**
+   * Puts another search in a subscription's place. A field that is left out is gone, except for the
+   * owner. Its id, read tokens and watches go on. The cluster needs a store.
+   */
+  public CompletableFuture<Receipt> resubscribe(String id, Subscription subscription)
+      throws InterruptedException {
+    return resubscribe(Json.MAPPER.<ObjectNode>valueToTree(subscription).put("id", id));
+  }
+
+  /** The same for one that is already in the API's form, with its {@code id}. */
+  public CompletableFuture<Receipt> resubscribe(ObjectNode subscription)
+      throws InterruptedException {
+    return writes.add("resubscribe", "key", subscription, null);
+  }
+
   public CompletableFuture<Receipt> unsubscribe(String id) throws InterruptedException {
     return writes.add("unsubscribe", "id", Json.MAPPER.createObjectNode().put("id", id), null);
   }

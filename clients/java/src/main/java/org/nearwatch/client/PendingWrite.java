@@ -10,8 +10,11 @@ import org.jspecify.annotations.Nullable;
 final class PendingWrite {
   final byte[] json;
 
-  /** Of a post, a put or a withdrawal. The writes to one id never change places. */
-  final @Nullable String postId;
+  /**
+   * The id of a post, or of a subscription that it changes. The writes to one id never change
+   * places.
+   */
+  final @Nullable String target;
 
   /** An unsubscribe or a withdrawal, which a full cluster still takes. */
   final boolean freesRoom;
@@ -35,7 +38,7 @@ final class PendingWrite {
     this.claim = claim;
     String op = line.path("op").asText();
     json = Json.encodable(Json.line(line)).getBytes(UTF_8);
-    postId = op.endsWith("subscribe") ? null : line.path("id").asText();
+    target = op.equals("subscribe") || op.equals("unsubscribe") ? null : line.path("id").asText();
     freesRoom = op.equals("unsubscribe") || op.equals("withdraw");
     fence = line.path("fence").textValue();
   }
@@ -43,7 +46,7 @@ final class PendingWrite {
   /** Notes a try of unknown outcome, which was sent when the feed had reached this position. */
   void doubt(long seen) {
     inDoubt = true;
-    boolean isHarmlessTwice = freesRoom && postId == null;
+    boolean isHarmlessTwice = freesRoom && target == null;
     latestDate = isHarmlessTwice ? latestDate : Math.min(latestDate, seen);
   }
 }

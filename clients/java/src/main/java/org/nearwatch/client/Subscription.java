@@ -38,8 +38,8 @@ public record Subscription(
     @Nullable Boolean paused,
     @Nullable Object data,
     @Nullable SearchArea area,
-    @JsonProperty("expires_at") @Nullable String expiresAt) {
-
+    @JsonProperty("expires_at") @Nullable String expiresAt,
+    @Nullable String language) {
   /** The numbers between two ends, which are included. Either may be left out. */
   public record Range(@Nullable Number min, @Nullable Number max) {}
 
@@ -56,7 +56,7 @@ public record Subscription(
     keywords = Objects.requireNonNullElse(keywords, List.of());
   }
 
-  /** With no alerts, data, area or expiry. */
+  /** With no alerts, data, area, expiry or language. */
   public Subscription(
       @Nullable String key,
       double lat,
@@ -81,6 +81,7 @@ public record Subscription(
         none,
         existing,
         owner,
+        null,
         null,
         null,
         null,
@@ -135,6 +136,11 @@ public record Subscription(
     return with(options -> options.none = List.of(words));
   }
 
+  /** Its keywords find their singulars and plurals too. The code is one such as "en". */
+  public Subscription inLanguage(String code) {
+    return with(options -> options.language = code);
+  }
+
   /** Live posts from before the subscribe count too. */
   public Subscription withExisting() {
     return with(options -> options.existing = true);
@@ -180,6 +186,7 @@ public record Subscription(
     @Nullable Object data = data();
     @Nullable SearchArea area = area();
     @Nullable String expiresAt = expiresAt();
+    @Nullable String language = language();
 
     Subscription toSubscription() {
       return new Subscription(
@@ -198,7 +205,8 @@ public record Subscription(
           paused,
           data,
           area,
-          expiresAt);
+          expiresAt,
+          language);
     }
   }
 }

@@ -15,8 +15,9 @@ import java.util.regex.Pattern;
  * <p>Each try is <em>dated</em> by a position that the feed had reached before any try could have
  * stored one of its writes. So it gets 412 long before the log forgets that write's key.
  *
- * <p>Each try also names a <em>source</em> that is the client's alone. After a write to a post is
- * given up in doubt, its source is claimed before the next is sent, which fences the old tries.
+ * <p>Each try also names a <em>source</em> that is the client's alone. After a write to a post or a
+ * resubscribe is given up in doubt, its source is claimed before the next is sent, which fences the
+ * old tries.
  */
 final class WriteGuard {
   /** A quarter of the time for which a date is good at 65,000 writes a second. */
@@ -45,7 +46,7 @@ final class WriteGuard {
   /** One try, which gives the body of a 2xx answer. */
   String send(int gateway, List<PendingWrite> batch) throws InterruptedException {
     try {
-      if (!open.isEmpty() && batch.stream().anyMatch(write -> write.postId != null)) {
+      if (!open.isEmpty() && batch.stream().anyMatch(write -> write.target != null)) {
         for (String fence : List.copyOf(open)) {
           close(gateway, fence);
         }
@@ -81,7 +82,7 @@ final class WriteGuard {
       epoch = isOwn ? claimed : epoch;
       open.remove(fence);
     } catch (NearwatchException failure) {
-      // A token that may not post gets that answer for each post, and its other writes go on.
+      // A token that may not claim it gets that answer for each post, and its other writes go on.
       boolean mayNotPost = failure.status() == 403 && failure.isFromGateway();
       boolean isNoFence = failure.status() == 400 && failure.isFromGateway() && !isOwn;
       if (failure.isFenced() || isNoFence) {
@@ -149,7 +150,7 @@ final class WriteGuard {
 
   /** Fails a write, for a cause that says nothing of its earlier tries. */
   void giveUp(PendingWrite write, NearwatchException cause) {
-    if (write.inDoubt && write.postId != null) {
+    if (write.inDoubt && write.target != null) {
       String fence = write.fence == null ? Claiming.fence(source, epoch) : write.fence;
       if (FENCE.matcher(fence).matches()) {
         open.add(fence);

@@ -153,12 +153,12 @@ final class WriteQueue {
     Set<String> waitingIds = new HashSet<>();
     for (int left = queue.size(); left > 0; left--) {
       PendingWrite write = queue.remove();
-      if (write.freesRoom && !waitingIds.contains(write.postId)) {
+      if (write.freesRoom && !waitingIds.contains(write.target)) {
         queue.add(write);
       } else {
         others.add(write);
-        if (write.postId != null) {
-          waitingIds.add(write.postId);
+        if (write.target != null) {
+          waitingIds.add(write.target);
         }
       }
     }
@@ -247,7 +247,7 @@ final class WriteQueue {
     Map<String, Integer> lastStoredOf = new HashMap<>();
     boolean anyRefused = false;
     for (int i = 0; i < answers.size(); i++) {
-      String id = batch.get(i).postId;
+      String id = batch.get(i).target;
       if (!isStored(answers.get(i))) {
         anyRefused = true;
         continue;
@@ -280,11 +280,11 @@ final class WriteQueue {
       if (isFinal && refusal.status() != 403) {
         // The fault is in the write itself, so no earlier try stored it either.
         write.outcome.completeExceptionally(refusal.ofOneWrite());
-      } else if (isFinal || lastStoredOf.getOrDefault(write.postId, -1) > i) {
+      } else if (isFinal || lastStoredOf.getOrDefault(write.target, -1) > i) {
         // Sent again, it would undo the later write to its post.
         guard.giveUp(write, refusal);
       } else if (refused == null
-          || write.postId != null
+          || write.target != null
           || isOwnFence
           || (i > lastStored && !error.path("singly").asBoolean())) {
         batch.add(write);

@@ -153,6 +153,7 @@ class BothClientsTest {
       case "putUnder" -> client.put(Json.MAPPER.createObjectNode().put("id", "a").put("fence", id));
       case "withdraw" -> client.withdraw(id);
       case "subscribe" -> client.subscribe(search);
+      case "resubscribe" -> client.resubscribe(id, search);
       case "unsubscribe" -> client.unsubscribe(id);
       case "price" -> client.put(post.withAttributes(Map.of("price", Double.valueOf(id))));
       case "data" ->

@@ -40,8 +40,9 @@ import org.nearwatch.core.wire.Format;
  *   FULL      id                                  the matcher has no room for the request
  *   MARK                                          asks for a CREDIT
  *
- *   result    count [position - changed] (position - post)* mask body*
+ *   result    count [position - changed] [edition] (position - post)* mask body*
  *   count     a byte, with DATED if changed follows. Otherwise it last changed at its newest post
+ *             With REVISED too, the subscription's {@link Edition} follows, which needs level 3
  *   mask      a bit for each rank that has a body: those that entered after known
  *   taken     the last id that has come, less the requests that wait for their turn; ids count up
  *   check     four bytes: the {@link SubscriptionKey#check} of the id
@@ -108,6 +109,9 @@ public final class DeliveryProtocol {
 
   /** In a result's count: its posts can leave, so their positions do not say when it changed. */
   public static final int DATED = 0x80;
+
+  /** In a dated result's count: its subscription has been revised. */
+  public static final int REVISED = 0x40;
 
   /**
    * A message is sent once it has this many bytes of entries, which bounds the time to decode it.

@@ -1,6 +1,7 @@
 package org.nearwatch.delivery;
 
 import java.util.List;
+import org.nearwatch.core.record.Edition;
 
 /**
  * Where one stream's events go. Every call comes on the client's loop, never from inside the call
@@ -33,6 +34,9 @@ public interface EventSink {
 
   /** Precedes a result, with the position at which that last changed. It is for measuring. */
   default void changedAt(long position) {}
+
+  /** Precedes each result of a subscription that has been revised, and so may have moved. */
+  default void revised(int index, Edition edition) {}
 
   /** The last event of one subscription. */
   void end(int index, long position, Ending reason);

@@ -7,7 +7,7 @@ public sealed interface ReadOutcome {
   /**
    * The exact result as of {@code position}.
    *
-   * @param subscribe the subscribe record, as in the feed
+   * @param subscribe the search at that position, as the feed has it in a subscribe or a revision
    * @param matches nearest first
    */
   @SuppressWarnings("ArrayRecordComponent") // Handed over once, and never compared.

@@ -88,8 +88,9 @@ public final class Engine {
 
   /**
    * Applies some records of a batch, which may span any number of ticks. Calls {@link
-   * RecordBatch#keep} for each subscribe, for each post that is now a match or a spare, and for
-   * some that were on the way. An unsubscribe does nothing unless a subscription has its whole key.
+   * RecordBatch#keep} for each subscribe and revision, for each post that is now a match or a
+   * spare, and for some that were on the way. An unsubscribe does nothing unless a subscription has
+   * its whole key.
    *
    * @throws IllegalStateException unless positions rise, within the batch and from the last call,
    *     but for a batch that {@link RecordBatch#continuesTick}
@@ -312,7 +313,7 @@ public final class Engine {
     if (record == Blocks.NONE) {
       return false;
     }
-    SubscriptionKey key = Subscriptions.key(page(record), Arena.at(record));
+    SubscriptionKey key = store.subscriptions.key(page(record), Arena.at(record));
     if (!key.equals(named)
         && !BlindExpiry.is(batch.array(pick), batch.offset(pick), batch.length(pick))) {
       return false;
@@ -324,7 +325,7 @@ public final class Engine {
     int[] terms = Subscriptions.allTerms(page(record), Arena.at(record));
     judge.reaches.forget(key.position());
     store.remove(record);
-    store.subscriptions.revisedAt.remove(key.position());
+    store.subscriptions.versions.forget(key.position());
     fates.unsubscribed(key, batch.position(pick));
     if (Records.isExpiry(batch.array(pick), batch.offset(pick), batch.length(pick))) {
       fates.expired(key.position());
@@ -503,7 +504,7 @@ public final class Engine {
   /** The key of a subscription that is here. */
   public SubscriptionKey key(long subscription) {
     int record = store.subscriptions.find(subscription);
-    return Subscriptions.key(page(record), Arena.at(record));
+    return store.subscriptions.key(page(record), Arena.at(record));
   }
 
   /**
@@ -679,9 +680,9 @@ public final class Engine {
   }
 
   /**
-   * A fresh array with the position of every subscription, and of every match and spare but those
-   * with shards. It is in no order and has repeats, so that the caller can sort it on another
-   * thread.
+   * A fresh array with the version of every subscription, and the position of every match and spare
+   * but those with shards. It is in no order and has repeats, so that the caller can sort it on
+   * another thread.
    */
   public long[] referencedPositions() {
     return store.referencedPositions();
@@ -734,7 +735,8 @@ public final class Engine {
     IntArrayList partOfEach = new IntArrayList(size());
     store.subscriptions.forEachInMemory(
         record ->
-            partOfEach.add(partOf.applyAsInt(Subscriptions.key(page(record), Arena.at(record)))));
+            partOfEach.add(
+                partOf.applyAsInt(store.subscriptions.key(page(record), Arena.at(record)))));
     int[] sizes = new int[parts];
     partOfEach.forEach((int part) -> sizes[part]++);
     Dictionary dictionary = Dictionary.of(store.index);

@@ -1,6 +1,5 @@
 package org.nearwatch.engine;
 
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.Arrays;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.Records;
@@ -21,7 +20,7 @@ import org.nearwatch.core.wire.WireWriter;
  * its keywords after their length as a u16, or none if they are its terms' words
  * filled: u8    that many {@link SnapshotEntries}, with {@link SnapshotExtras} round them
  * and then the {@link Fates}
- * from version 5: count, then each revised subscription's position and its revision's, as varints
+ * from version 5: the {@link Versions}. The keys above have the present pins
  * </pre>
  *
  * @param lastPosition that of the last record applied
@@ -40,7 +39,7 @@ record EngineSnapshot(Store store, long lastPosition, Fates fates) {
   /** Returns what {@link Engine#referencedPositions} would, from the same pass. */
   long[] write(WireWriter out) {
     boolean isFormer = store.subscriptions.suitFormerReleases();
-    Long2LongMap revisedAt = store.subscriptions.revisedAt;
+
     FORMAT.at(isFormer ? FormatLevel.FIRST : Records.SEARCH_LEVEL).write(out).varint(lastPosition);
     Dictionary.write(out, store.index);
     out.varint(store.size());
@@ -52,20 +51,19 @@ record EngineSnapshot(Store store, long lastPosition, Fates fates) {
           byte[] page = arena.page(record);
           int at = Arena.at(record);
           writeHead(page, at, out);
-          positions[count[0]] = Subscriptions.position(page, at);
+          positions[count[0]] = store.subscriptions.version(page, at);
           count[0] = SnapshotEntries.write(page, at, out, positions, count[0] + 1);
           SnapshotExtras.writeTail(page, at, out);
         });
     fates.write(out);
     if (!isFormer) {
-      out.varint(revisedAt.size());
-      revisedAt.forEach((subscription, version) -> out.varint(subscription).varint(version));
+      store.subscriptions.versions.write(out);
     }
     return count[0] == positions.length ? positions : Arrays.copyOf(positions, count[0]);
   }
 
   private static void writeHead(byte[] page, int at, WireWriter out) {
-    Subscriptions.key(page, at).write(out);
+    Subscriptions.placedKey(page, at).write(out);
     out.u8(Subscriptions.k(page, at)).u8(Subscriptions.termCount(page, at));
     for (int i = 0; i < Subscriptions.termCount(page, at); i++) {
       out.i32(Subscriptions.term(page, at, i));
@@ -92,14 +90,9 @@ record EngineSnapshot(Store store, long lastPosition, Fates fates) {
       loader.file(readSubscription(in, loader.subscriptions, lastPosition, version));
     }
     Fates fates = version >= 3 ? Fates.read(in) : new Fates();
-    for (int left = version >= 5 ? in.count(2) : 0; left > 0; left--) {
-      long subscription = in.varlong();
-      long revision = in.varlong();
-      require(
-          revision > subscription && loader.subscriptions.find(subscription) != Blocks.NONE,
-          subscription,
-          "a revision out of range");
-      loader.subscriptions.revisedAt.put(subscription, revision);
+    if (version >= 5) {
+      loader.subscriptions.versions.read(
+          in, each -> loader.subscriptions.find(each) != Blocks.NONE);
     }
     return new EngineSnapshot(loader.finish(scan), lastPosition, fates);
   }

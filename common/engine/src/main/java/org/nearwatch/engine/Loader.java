@@ -55,7 +55,7 @@ final class Loader {
         spelling = source.listWords(page, at);
       }
     }
-    subscriptions.setVersion(page, at, source.subscriptions.version(page, at));
+    subscriptions.versions.copy(source.subscriptions.versions, Subscriptions.position(page, at));
     file(subscriptions.copy(page, at, flags, spelling));
   }
 

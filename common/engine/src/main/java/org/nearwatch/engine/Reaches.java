@@ -96,11 +96,15 @@ final class Reaches {
   }
 
   /** Tells watchers and the trail that a result has gone, since its list is about to. */
-  void vacate(byte[] page, int at) {
-    while (Spares.shown(page, at) > 0) {
-      hide(page, at, Spares.shown(page, at) - 1);
+  void vacate(Subscriptions all, byte[] page, int at) {
+    if (Subscriptions.has(page, at, Subscriptions.SPARED)) {
+      while (Spares.shown(page, at) > 0) {
+        hide(page, at, Spares.shown(page, at) - 1);
+      }
+      noteLoss(page, at);
+    } else if (judge.trail != null) {
+      judge.trail.loses(page, at, all.lostAt(page, at), tickEnd);
     }
-    noteLoss(page, at);
     judge.noteChange(page, at, 0);
   }
 
@@ -246,7 +250,7 @@ final class Reaches {
 
   private void noteLoss(byte[] page, int at) {
     if (judge.trail != null) {
-      judge.trail.loses(page, at, tickEnd);
+      judge.trail.loses(page, at, Spares.lostAt(page, at), tickEnd);
     }
     Spares.setLostAt(page, at, tickEnd);
   }

@@ -44,15 +44,17 @@ record Refills(Store store, Judge judge, Summaries summaries) {
   }
 
   /**
-   * Routers open only the boxes that a widen names, and a revision may have brought others. Only a
-   * wake gives them a sleeper's phrases.
+   * Routers open only the boxes that a widen names, and a revision may have brought other terms or
+   * another pin. Only a wake gives them a sleeper's phrases.
    */
   private boolean isOutdated(Widen.Entry entry, int record) {
     byte[] page = store.subscriptions.arena.page(record);
     int at = Arena.at(record);
     return entry.wakes() != Subscriptions.isAsleep(page, at)
         || (store.subscriptions.version(page, at) != entry.subscription()
-            && !IntList.of(entry.terms()).containsAll(IntList.of(store.termsOf(page, at))));
+            && (entry.latE7() != Subscriptions.latE7(page, at)
+                || entry.lonE7() != Subscriptions.lonE7(page, at)
+                || !IntList.of(entry.terms()).containsAll(IntList.of(store.termsOf(page, at)))));
   }
 
   private void fill(long position, Fill fill) {

@@ -48,7 +48,7 @@ final class Respells {
     }
     byte[] page = store.subscriptions.arena.page(record);
     int at = Arena.at(record);
-    return key.equals(Subscriptions.key(page, at))
+    return key.equals(store.subscriptions.key(page, at))
             && !Subscriptions.has(page, at, Subscriptions.SPARED)
         ? record
         : Blocks.NONE;
@@ -83,7 +83,7 @@ final class Respells {
             Subscriptions.has(page, at, Subscriptions.FILTERED)
                 ? Filters.where(page, at)
                 : Filters.NONE);
-    SubscriptionKey key = Subscriptions.key(page, at);
+    SubscriptionKey key = Subscriptions.placedKey(page, at);
     byte[] subscribe =
         Records.subscribe(
             key.latE7(),

@@ -6,20 +6,18 @@ import org.nearwatch.core.record.Revision;
 import org.nearwatch.core.record.SubscriptionKey;
 
 /**
- * Takes a {@link Revision} to its subscription, which begins again with an empty list, and with the
- * record as its widen. Nothing of its earlier state counts from there on. So copies agree again
- * that began with different versions, or that were not sent the posts of a term which it has lost.
+ * Takes a {@link Revision} to its subscription, which begins again with an empty list, and if it
+ * has a k, with the record as its widen. Nothing of its earlier state counts from there on. So
+ * copies agree again that began with different versions, or that were not sent the posts of a term
+ * or a place which it has left.
  */
 record Revisions(Store store, Judge judge, Summaries summaries) {
+  /** A rebuild may begin with a version that the feed has yet to bring. That one counts again. */
   void apply(RecordBatch batch, int i) {
     int old = target(batch, i);
     if (old != Blocks.NONE
-        && Revision.replaces(
-            batch.array(i),
-            batch.offset(i),
-            batch.position(i),
-            store.subscriptions.version(page(old), Arena.at(old)))) {
-      judge.reaches.vacate(page(old), Arena.at(old));
+        && batch.position(i) >= store.subscriptions.version(page(old), Arena.at(old))) {
+      judge.reaches.vacate(store.subscriptions, page(old), Arena.at(old));
       replace(old, batch, i, batch.position(i));
     } else {
       // Routers have given its terms boxes all the same.
@@ -37,13 +35,12 @@ record Revisions(Store store, Judge judge, Summaries summaries) {
     }
   }
 
-  /** The subscription with spares that has the record's whole key, if any. */
+  /** The subscription that has the record's whole key, if any. */
   private int target(RecordBatch batch, int i) {
     SubscriptionKey key = Records.key(batch.array(i), batch.offset(i), 0);
     int record = store.subscriptions.find(key.position());
     return record != Blocks.NONE
-            && key.equals(Subscriptions.key(page(record), Arena.at(record)))
-            && Subscriptions.has(page(record), Arena.at(record), Subscriptions.SPARED)
+            && key.equals(store.subscriptions.key(page(record), Arena.at(record)))
         ? record
         : Blocks.NONE;
   }
@@ -51,16 +48,23 @@ record Revisions(Store store, Judge judge, Summaries summaries) {
   private void replace(int old, RecordBatch batch, int i, long widen) {
     int[] oldTerms = Subscriptions.allTerms(page(old), Arena.at(old));
     int flags = Subscriptions.watchFlags(page(old), Arena.at(old));
-    long usedAt = Spares.usedAt(page(old), Arena.at(old));
+    boolean hadSpares = Subscriptions.has(page(old), Arena.at(old), Subscriptions.SPARED);
+    long usedAt = hadSpares ? Spares.usedAt(page(old), Arena.at(old)) : 0;
+    SubscriptionKey key = store.subscriptions.key(page(old), Arena.at(old));
+    judge.reaches.forget(key.position());
     store.remove(old);
     int record = store.add(batch, i);
+    batch.keep(i);
     byte[] page = page(record);
     int at = Arena.at(record);
     Subscriptions.set(page, at, flags, true);
-    Spares.setUsedAt(page, at, usedAt);
-    judge.usage.arrives(Subscriptions.position(page, at));
-    store.subscriptions.setVersion(page, at, batch.position(i));
-    judge.reaches.awaitFill(page, at, widen);
+    store.subscriptions.versions.note(
+        key, batch.position(i), !key.equals(Subscriptions.placedKey(page, at)));
+    if (Subscriptions.has(page, at, Subscriptions.SPARED)) {
+      Spares.setUsedAt(page, at, usedAt);
+      judge.usage.arrives(key.position());
+      judge.reaches.awaitFill(page, at, widen);
+    }
     for (int term : oldTerms) {
       summaries.noteDeparture(store, term);
     }

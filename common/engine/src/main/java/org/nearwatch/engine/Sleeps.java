@@ -34,7 +34,7 @@ record Sleeps(Store store, Judge judge, Summaries summaries) {
 
   private void sleep(int record, byte[] page, int at) {
     int[] terms = Subscriptions.allTerms(page, at);
-    judge.reaches.vacate(page, at);
+    judge.reaches.vacate(store.subscriptions, page, at);
     judge.reaches.forget(Subscriptions.position(page, at));
     int sleeper = store.unlist(record);
     byte[] into = store.subscriptions.arena.page(sleeper);

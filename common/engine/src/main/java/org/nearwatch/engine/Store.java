@@ -65,7 +65,7 @@ final class Store {
         + index.slab.reservedBytes()
         + subscriptions.byPosition.bytes()
         + (long) WAKING_BYTES * subscriptions.sleepers()
-        + (long) Subscriptions.REVISION_BYTES * subscriptions.revisedAt.size()
+        + subscriptions.versions.bytes()
         + index.lists.bytes()
         + sieve.bytes()
         + rarity.bytes()
@@ -94,7 +94,9 @@ final class Store {
   int add(RecordBatch batch, int i) {
     byte[] data = batch.array(i);
     int offset = Revision.searchAt(data, batch.offset(i));
-    SubscriptionKey key = Records.key(data, batch.offset(i), batch.position(i));
+    SubscriptionKey key =
+        Records.key(data, batch.offset(i), batch.position(i))
+            .at(Records.latE7(data, offset), Records.lonE7(data, offset));
     int fields = batch.firstTerm(i + 1) - batch.firstTerm(i);
     int from = Records.wordsFrom(data, offset);
     var words =
@@ -397,7 +399,7 @@ final class Store {
     subscriptions.forEach(
         record -> {
           byte[] page = subscriptions.arena.page(record);
-          count[0] = Subscriptions.copyReferences(page, Arena.at(record), positions, count[0]);
+          count[0] = subscriptions.copyReferences(page, Arena.at(record), positions, count[0]);
         });
     return count[0] == positions.length ? positions : Arrays.copyOf(positions, count[0]);
   }

@@ -1,6 +1,8 @@
 package org.nearwatch.engine;
 
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.record.Edition;
 import org.nearwatch.core.record.SubscriptionKey;
 
 /** One subscription during a visit. The view is reused, so copy out what you need. */
@@ -24,7 +26,27 @@ public final class SubscriptionView {
   }
 
   public SubscriptionKey key() {
-    return Subscriptions.key(page, at);
+    return subscriptions.key(page, at);
+  }
+
+  /** Of its present pin. */
+  public int latE7() {
+    return Subscriptions.latE7(page, at);
+  }
+
+  public int lonE7() {
+    return Subscriptions.lonE7(page, at);
+  }
+
+  /** Null unless it has been revised. */
+  public @Nullable Edition edition() {
+    long version = version();
+    return version == position() ? null : new Edition(version, latE7(), lonE7());
+  }
+
+  /** Whether it {@link #hasSpares} or has been revised. */
+  public boolean isDated() {
+    return subscriptions.isDated(page, at);
   }
 
   /** The position of its last revision, or else its own. */
@@ -116,7 +138,7 @@ public final class SubscriptionView {
    * later than the truth, but never earlier. While it is short, this is since when.
    */
   public long lostAt() {
-    return Subscriptions.has(page, at, Subscriptions.SPARED) ? Spares.lostAt(page, at) : 0;
+    return subscriptions.lostAt(page, at);
   }
 
   /**

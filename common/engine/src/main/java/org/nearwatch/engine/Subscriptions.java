@@ -1,7 +1,5 @@
 package org.nearwatch.engine;
 
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -83,9 +81,6 @@ final class Subscriptions {
   private static final int LANE = 4;
   private static final int TERMS = 6;
 
-  /** An entry of {@link #revisedAt}, in a table that has just doubled. */
-  static final int REVISION_BYTES = 44;
-
   private static final int WARMED_AT_ONCE = 64;
 
   /** What comes before the filters. */
@@ -94,8 +89,7 @@ final class Subscriptions {
   final Arena arena = new Arena();
   final AddressTable byPosition;
 
-  /** By subscription, the position of its last revision. It outlasts the move of a record. */
-  final Long2LongMap revisedAt = new Long2LongOpenHashMap(0);
+  final Versions versions = new Versions();
 
   private int referenceLimit;
   private int awakePlaces;
@@ -118,7 +112,7 @@ final class Subscriptions {
 
   /** The position of a record's last revision, or else its own. */
   long version(byte[] page, int at) {
-    return revisedAt.getOrDefault(position(page, at), position(page, at));
+    return versions.of(position(page, at));
   }
 
   /** See {@link SubscriptionView#undatedBefore}. */
@@ -128,16 +122,22 @@ final class Subscriptions {
         : Math.max(version(page, at), has(page, at, SPARED) ? Spares.usedAt(page, at) : 0);
   }
 
-  /** Notes a record's {@link #version}. */
-  void setVersion(byte[] page, int at, long version) {
-    if (version != position(page, at)) {
-      revisedAt.put(position(page, at), version);
-    }
+  /** Whether its posts' positions do not say when it changed. */
+  boolean isDated(byte[] page, int at) {
+    return has(page, at, SPARED) || version(page, at) != position(page, at);
+  }
+
+  /** See {@link SubscriptionView#lostAt}. One with no k has been empty since its revision. */
+  long lostAt(byte[] page, int at) {
+    return has(page, at, SPARED)
+        ? Spares.lostAt(page, at)
+        : isDated(page, at) ? version(page, at) : 0;
   }
 
   /**
    * All that a subscription is, but for its words.
    *
+   * @param key with its present pin
    * @param cap the greatest key that it takes
    * @param filters empty if it has none
    * @param owner likewise
@@ -256,7 +256,7 @@ final class Subscriptions {
 
   /** Whether a release that knows neither revisions nor sleep could read a snapshot of them. */
   boolean suitFormerReleases() {
-    return revisedAt.isEmpty() && sleepers == 0 && !hasUsed;
+    return versions.isEmpty() && sleepers == 0 && !hasUsed;
   }
 
   /** See {@link Sleeps}. */
@@ -269,7 +269,7 @@ final class Subscriptions {
     int k = Spares.k(page, at);
     int filters = filtersFrom(page, at);
     return new Shape(
-        key(page, at),
+        placedKey(page, at),
         k,
         places(page, at) - k,
         has(page, at, EXISTING),
@@ -574,10 +574,12 @@ final class Subscriptions {
     return shown;
   }
 
-  /** Writes its own position and those of its posts that have no shard, and returns their end. */
-  static int copyReferences(byte[] page, int at, long[] out, int from) {
+  /**
+   * Writes its version and the positions of its posts that have no shard, and returns their end.
+   */
+  int copyReferences(byte[] page, int at, long[] out, int from) {
     int end = from;
-    out[end++] = position(page, at);
+    out[end++] = version(page, at);
     for (int i = 0; i < filled(page, at); i++) {
       if (shard(page, at, i) == RankedMatch.NO_SHARD) {
         out[end++] = post(page, at, i);
@@ -599,7 +601,12 @@ final class Subscriptions {
     return Box.ofCircle(latE7(page, at), lonE7(page, at), roughBound(page, at));
   }
 
-  static SubscriptionKey key(byte[] page, int at) {
+  SubscriptionKey key(byte[] page, int at) {
+    return versions.withFirstPin(placedKey(page, at));
+  }
+
+  /** Its key, but with its present pin. */
+  static SubscriptionKey placedKey(byte[] page, int at) {
     int tail = resultsEnd(page, at);
     return new SubscriptionKey(
         position(page, at),

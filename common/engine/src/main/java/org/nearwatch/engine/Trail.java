@@ -46,7 +46,7 @@ public record Trail(long[] entries, List<SubscriptionKey> departed, List<Past> p
       implements Past {}
 
   /**
-   * One that has unsubscribed had an owner, or had spares.
+   * One that has unsubscribed had an owner, had spares, or had been revised.
    *
    * @param subscribe as in a {@link Want} if it had spares, and otherwise empty
    * @param version see {@link SubscriptionView#version}
@@ -126,8 +126,7 @@ public record Trail(long[] entries, List<SubscriptionKey> departed, List<Past> p
     }
 
     /** Notes that its {@link DatedResult#lostAt} is about to change. No wait ends unnoted. */
-    void loses(byte[] page, int at, long tickEnd) {
-      long lostAt = Spares.lostAt(page, at);
+    void loses(byte[] page, int at, long lostAt, long tickEnd) {
       boolean isShort = Subscriptions.has(page, at, Subscriptions.SHORT);
       if ((lostAt <= start || isShort) && takeRoom(Past.BYTES)) {
         pasts.add(new Standing(Subscriptions.position(page, at), tickEnd, lostAt, isShort));
@@ -144,11 +143,12 @@ public record Trail(long[] entries, List<SubscriptionKey> departed, List<Past> p
     }
 
     void departs(Store store, byte[] page, int at, long tickEnd) {
-      departed.add(Subscriptions.key(page, at));
+      departed.add(store.subscriptions.key(page, at));
       changed(page, at, 0);
       byte[] owner = Subscriptions.owner(page, at);
       boolean spared = Subscriptions.has(page, at, Subscriptions.SPARED);
-      if (owner.length > 0 || spared) {
+      boolean isDated = store.subscriptions.isDated(page, at);
+      if (owner.length > 0 || isDated) {
         byte[] subscribe = spared ? store.subscribeOf(page, at) : new byte[0];
         var departure =
             new Departure(
@@ -169,8 +169,8 @@ public record Trail(long[] entries, List<SubscriptionKey> departed, List<Past> p
           changed(page, at, Subscriptions.post(page, at, nearer));
         }
       }
-      if (spared) {
-        loses(page, at, tickEnd);
+      if (isDated) {
+        loses(page, at, store.subscriptions.lostAt(page, at), tickEnd);
       }
     }
 

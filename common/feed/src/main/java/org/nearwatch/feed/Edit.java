@@ -6,6 +6,7 @@ import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.Renewal;
+import org.nearwatch.core.record.Terms;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
@@ -16,6 +17,9 @@ import org.nearwatch.core.wire.WireWriter;
  *
  * <p>A <em>repost</em> is the same for a {@code POST}, whose id may be live. Its post comes first,
  * holds the retry key, and is answered for like any other.
+ *
+ * <p>From {@link Records#SEARCH_LEVEL} an edit may be of a subscription instead. It then has that
+ * one's {@link #nameOfSearch name}, no removes, and a revision or an expiry in the post's place.
  *
  * <pre>
  *   kind  leads:1  readAt  how many of the next two follow:1  [idKey:8 idCheck:8]  [content:8]
@@ -48,6 +52,8 @@ public record Edit(
 
   /** The format level from which there are renewals and reposts. */
   public static final int LEVEL = 2;
+
+  private static final long SEARCH = 0x7365617263685f5fL;
 
   /** A position that no feed reaches. */
   static final long UNREAD = Long.MAX_VALUE;
@@ -107,9 +113,23 @@ public record Edit(
     return new Edit(readAt, id, false, 0, List.of(Removal.replaced(position, old)), post);
   }
 
+  /** The name under which the log has each revision and the end of a subscription. */
+  public static Name nameOfSearch(long subscription) {
+    return new Name(Terms.mix(subscription ^ SEARCH), 0);
+  }
+
+  /** A revision or an expiry, which holds unless its subscription has changed or ended since. */
+  public static Edit ofSearch(long readAt, boolean leads, byte[] record) {
+    return new Edit(readAt, nameOfSearch(Records.target(record, 0)), leads, 0, List.of(), record);
+  }
+
+  public boolean isOfSearch() {
+    return post != null && Records.kind(post, 0) != Records.POST;
+  }
+
   /** Whether it is a {@link #rewording}, which is no sender's write. */
   public boolean rewords() {
-    return post != null && PostFacts.reworded(post) != null;
+    return post != null && !isOfSearch() && PostFacts.reworded(post) != null;
   }
 
   /** The position of the newest post that it names, or 0. */
@@ -173,7 +193,11 @@ public record Edit(
       sound &= target > last && target <= readAt;
       last = target;
     }
-    if (post.length > 0) {
+    if (post.length > 0 && (post[0] == Records.REVISE || post[0] == Records.UNSUBSCRIBE)) {
+      Records.check(post, 0, post.length);
+      sound &= data[at] == Records.EDIT && kept == 0 && removes.isEmpty();
+      sound &= nameOfSearch(Records.target(post, 0)).equals(id);
+    } else if (post.length > 0) {
       Records.check(Records.POST, post, 0, post.length);
     }
     if (!sound || (id == null && (kept > 0 || post.length > 0))) {
@@ -188,8 +212,8 @@ public record Edit(
     switch (length == 0 ? 0 : data[at]) {
       case Records.EDIT, Records.REPOST -> read(data, at, length);
       case Records.CLAIM -> SourceClaim.read(data, at, length);
-      case Records.REMOVE, Records.NOTE ->
-          throw new MalformedException("only an edit can make a remove or a note");
+      case Records.REMOVE, Records.NOTE, Records.REVISE ->
+          throw new MalformedException("only an edit can make a remove, a note or a revision");
       default -> Records.check(data, at, length);
     }
   }

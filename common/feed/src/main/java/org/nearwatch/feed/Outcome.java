@@ -53,8 +53,12 @@ public record Outcome(
     FENCED,
     /** An edit with no key that could be a late repeat, and would undo a write. Nothing changed. */
     WITHHELD,
-    /** A new subscribe whose expiry has passed. Nothing was stored. */
+    /** A new subscribe or revision whose expiry has passed. Nothing was stored. */
     EXPIRED,
+    /** A revision of a subscription that has ended. Nothing was stored. */
+    ENDED,
+    /** A revision that names another owner than its subscription's. Nothing was stored. */
+    OTHER_OWNER,
     /** No leader answered in time. It may have been stored, or may yet be. */
     UNKNOWN
   }

@@ -4,7 +4,10 @@ import java.security.MessageDigest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Revision;
+import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.wire.Bytes;
+import org.nearwatch.core.wire.WireWriter;
 
 /**
  * A record to append, and what makes a retry of it known. Any thread may make one, which keeps the
@@ -22,6 +25,8 @@ public final class Write {
   /**
    * What a {@code PUT} or a {@code DELETE} asks for.
    *
+   * @param id what the store is asked for
+   * @param post or a revision
    * @param content see {@link Edit#content}
    */
   public record Draft(byte[] id, Edit.Name name, byte @Nullable [] post, long content) {}
@@ -134,19 +139,37 @@ public final class Write {
    */
   public static Write draft(
       byte[] id, byte @Nullable [] post, byte @Nullable [] retryKey, byte[] content) {
-    Edit.Name name = nameOf(Records.POST, id);
-    byte[] never = new Edit(Edit.UNREAD, name, false, 0, List.of(), null).toRecord();
+    return of(new Draft(id, nameOf(Records.POST, id), post, 0), retryKey, content);
+  }
+
+  private static Write of(Draft draft, byte @Nullable [] retryKey, byte[] content) {
+    byte[] never = new Edit(Edit.UNREAD, draft.name, false, 0, List.of(), null).toRecord();
     var write = new Write(never, retryKey, content, never);
-    write.draft = new Draft(id, name, post, 0);
+    write.draft = draft;
     return write;
   }
 
   /** The same for a write with no key, which may be a proxy's repeat. */
   public static Write keylessDraft(byte[] id, byte @Nullable [] post, byte[] content) {
-    Write write = draft(id, post, null, content);
-    long hash = Bytes.getLong(SHA_256.get().digest(content), 0) | 1;
-    write.draft = new Draft(id, nameOf(Records.POST, id), post, hash);
-    return write;
+    return of(new Draft(id, nameOf(Records.POST, id), post, hashOf(content)), null, content);
+  }
+
+  /** The same for a revision, with a key or without. */
+  public static Write draftOfSearch(byte[] revision, byte @Nullable [] retryKey, byte[] content) {
+    SubscriptionKey key = Records.key(revision, 0, 0);
+    var draft =
+        new Draft(
+            key.asId(),
+            Edit.nameOfSearch(key.position()),
+            revision,
+            retryKey == null ? hashOf(content) : 0);
+    // No key of a put begins so.
+    return of(
+        draft, retryKey == null ? null : new WireWriter().u8(0).bytes(retryKey).toBytes(), content);
+  }
+
+  private static long hashOf(byte[] content) {
+    return Bytes.getLong(SHA_256.get().digest(content), 0) | 1;
   }
 
   /** Null unless this write still needs its lookup. The log would only call it stale. */
@@ -182,6 +205,15 @@ public final class Write {
     int count = 0;
     for (Write write : writes) {
       count += Records.kind(write.subject(), 0) == kind ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** How many of them subscribe, or change a subscription. */
+  public static int countSearches(List<Write> writes) {
+    int count = 0;
+    for (Write write : writes) {
+      count += Revision.hasSearch(write.subject()) ? 1 : 0;
     }
     return count;
   }

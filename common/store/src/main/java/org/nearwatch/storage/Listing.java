@@ -8,7 +8,8 @@ import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
 /**
- * A page of live subscribes, oldest first.
+ * A page of live subscriptions, oldest first: the position of each, with its latest version's
+ * record.
  *
  * @param more whether others follow the last. The page is then not empty
  */

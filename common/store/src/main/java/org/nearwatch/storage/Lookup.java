@@ -8,7 +8,9 @@ import org.nearwatch.core.wire.WireWriter;
 
 /**
  * Asks for the live posts of some ids of one shard. An id of 30 bytes may have 448 KiB, so the
- * answer ends before the first whose posts would bring it over so many bytes.
+ * answer ends before the first whose posts would bring it over so many bytes. From format level 3
+ * an id may be a {@link SubscriptionKey#asId key}, whose answer is the latest version of that
+ * subscription, if it is live.
  *
  * @param needsFirst whether the first id is answered whatever it has
  * @param takesStandIns for posts that no node can read, as an edit does; it needs their level

@@ -2,15 +2,20 @@ package org.nearwatch.storage;
 
 import org.nearwatch.core.plan.Shard;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Terms;
 
 /** Which shard has what. It is part of the stored formats. */
 public final class Sharding {
   private Sharding() {}
 
-  /** The shard of every post with this id, which is not empty. */
+  /**
+   * The shard of every post with this id, which is not empty, or of a {@link SubscriptionKey#asId
+   * key}.
+   */
   public static int ofId(byte[] id, int shards) {
-    return ofIdHash(Records.idHash(id), shards);
+    SubscriptionKey key = SubscriptionKey.ofId(id);
+    return key == null ? ofIdHash(Records.idHash(id), shards) : ofSubscribe(key.position(), shards);
   }
 
   public static int ofIdHash(long hash, int shards) {

@@ -14,8 +14,7 @@ import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Plan;
-import org.nearwatch.core.record.Records;
-import org.nearwatch.core.record.SubscribeFacts;
+import org.nearwatch.core.record.Revision;
 import org.nearwatch.feed.Write;
 
 /**
@@ -78,10 +77,8 @@ final class AlertOutputGate {
   RoomGate.@Nullable Refusal admit(List<Write> writes) {
     List<byte[]> searches =
         writes.stream()
-            .map(Write::record)
-            .filter(
-                each ->
-                    Records.kind(each, 0) == Records.SUBSCRIBE && SubscribeFacts.alerts(each, 0))
+            .map(Write::subject)
+            .filter(each -> Revision.hasSearch(each) && Revision.alerts(each))
             .toList();
     if (searches.isEmpty()) {
       return null;

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
@@ -15,10 +16,12 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Clocks;
 import org.nearwatch.core.io.Loop;
@@ -27,7 +30,10 @@ import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.Renewal;
+import org.nearwatch.core.record.Revision;
 import org.nearwatch.core.record.StandIn;
+import org.nearwatch.core.record.SubscribeFacts;
+import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.feed.Edit;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Outcome.Status;
@@ -45,6 +51,9 @@ import org.nearwatch.storage.Stored;
  *
  * <p>A post with its sender's id is looked up too, so that it never shows beside an older one. If
  * its shard is silent, it is stored only if the log remembers that the id was never used.
+ *
+ * <p>So is a subscription that is to be changed. If that change must not be stored, its draft is
+ * sent as it is. The log calls that stale, unless it is the retry of one that was stored.
  */
 final class Editor {
   /*
@@ -119,10 +128,21 @@ final class Editor {
       BooleanSupplier isAwaited,
       FairShare.Log log,
       Consumer<List<Outcome>> done) {
+    send(writes, beganMillis, isAwaited, _ -> null, log, done);
+  }
+
+  /** The same, where {@code objection} says why a revision may not be stored, or gives null. */
+  void send(
+      List<Write> writes,
+      long beganMillis,
+      BooleanSupplier isAwaited,
+      Function<byte[], @Nullable Outcome> objection,
+      FairShare.Log log,
+      Consumer<List<Outcome>> done) {
     if (writes.stream().allMatch(write -> draftOf(write) == null)) {
       log.append(writes, done);
     } else {
-      new Job(writes, beganMillis, isAwaited, log, done).startRun();
+      new Job(writes, beganMillis, isAwaited, objection, log, done).startRun();
     }
   }
 
@@ -183,6 +203,10 @@ final class Editor {
             || kept.putAt() < plan.get().losses().leaptTo());
   }
 
+  private static byte[] ownerOf(byte[] version) {
+    return SubscribeFacts.of(version, Revision.searchAt(version, 0)).owner();
+  }
+
   /** Ends the live posts, even an equal one. */
   private Edit replace(Write.Draft draft, List<Stored> live, long readAt, boolean leads) {
     byte[] post = draft.post();
@@ -214,6 +238,7 @@ final class Editor {
     private final List<Write> writes;
     private final long beganMillis;
     private final BooleanSupplier isAwaited;
+    private final Function<byte[], @Nullable Outcome> objection;
     private final FairShare.Log log;
     private final Consumer<List<Outcome>> done;
     private final List<Outcome> outcomes = new ArrayList<>();
@@ -224,6 +249,9 @@ final class Editor {
 
     /** The run's posts that go without an answer from their shards. */
     private final BitSet unseen = new BitSet();
+
+    /** What the run's revisions are told that are only sent in case they are retries. */
+    private final Map<Integer, Outcome> refusals = new HashMap<>();
 
     private int openLookups;
     private long runBytes;
@@ -237,11 +265,13 @@ final class Editor {
         List<Write> writes,
         long beganMillis,
         BooleanSupplier isAwaited,
+        Function<byte[], @Nullable Outcome> objection,
         FairShare.Log log,
         Consumer<List<Outcome>> done) {
       this.writes = writes;
       this.beganMillis = beganMillis;
       this.isAwaited = isAwaited;
+      this.objection = objection;
       this.log = log;
       this.done = done;
     }
@@ -251,6 +281,7 @@ final class Editor {
       run = new ArrayList<>();
       drafts.clear();
       unseen.clear();
+      refusals.clear();
       int lookups = 0;
       for (Write write : writes.subList(outcomes.size(), writes.size())) {
         Write.Draft draft = draftOf(write);
@@ -328,7 +359,13 @@ final class Editor {
     private long leastPosition(IntList indexes) {
       return (!hasLostRace && indexes.intStream().allMatch(this::isKeyedPost))
           ? 0
-          : feedEnd.getAsLong();
+          : indexes.intStream().mapToLong(this::madeAt).reduce(feedEnd.getAsLong(), Math::max);
+    }
+
+    /** A copy that has not come to a subscribe would take it for ended. */
+    private long madeAt(int index) {
+      SubscriptionKey key = SubscriptionKey.ofId(draft(index).id());
+      return key == null ? 0 : key.position();
     }
 
     private void lookUp(IntList indexes, int mostBytes, boolean hasFirst) {
@@ -362,6 +399,8 @@ final class Editor {
       if (Stored.bytes(live) > Write.MAX_EDIT_BYTES - 2 * Write.MAX_RECORD_BYTES) {
         stopAt(
             index, "the id has " + live.size() + " long posts, of which the older are about to go");
+      } else if (madeAt(index) > 0) {
+        revise(index, live, readAt, first);
       } else if (isPost(index)) {
         hold(index, replace(draft(index), live, readAt, index < run.size() - 1), first);
       } else {
@@ -370,6 +409,30 @@ final class Editor {
         boolean hasContent = plan.get().level() >= Edit.CONTENT_LEVEL;
         hold(index, hasContent ? edit.knownBy(draft(index).content()) : edit, first);
       }
+    }
+
+    private void revise(int index, List<Stored> live, long readAt, boolean first) {
+      byte[] sent = Objects.requireNonNull(draft(index).post());
+      if (live.isEmpty()) {
+        refusals.put(index, new Outcome(Status.ENDED, 0, null));
+        return;
+      }
+      Stored old = live.getFirst();
+      byte[] owner = ownerOf(old.record());
+      byte[] named = ownerOf(sent);
+      Outcome refusal =
+          named.length > 0 && !Arrays.equals(named, owner)
+              ? new Outcome(Status.OTHER_OWNER, 0, null)
+              : objection.apply(sent);
+      if (refusal != null) {
+        refusals.put(index, refusal);
+        return;
+      }
+      byte[] search = Revision.searchOf(sent);
+      search = named.length < owner.length ? RecordJson.owned(search, owner) : search;
+      byte[] revision = Revision.following(old.position(), old.record(), search);
+      Edit edit = Edit.ofSearch(readAt, index < run.size() - 1, revision);
+      hold(index, edit.knownBy(draft(index).content()), first);
     }
 
     private void hold(int index, Edit edit, boolean first) {
@@ -415,7 +478,14 @@ final class Editor {
     private void answered(List<Outcome> answers) {
       release();
       List<Outcome> settled =
-          answers.stream().takeWhile(each -> each.status() != Status.STALE).toList();
+          IntStream.range(0, answers.size())
+              .mapToObj(
+                  i ->
+                      answers.get(i).status() == Status.STALE
+                          ? refusals.getOrDefault(i, answers.get(i))
+                          : answers.get(i))
+              .takeWhile(each -> each.status() != Status.STALE)
+              .toList();
       boolean isStale = settled.size() < answers.size();
       boolean lostRace = isStale && !unseen.get(settled.size());
       if (isStale && !lostRace) {

@@ -29,11 +29,13 @@ import org.nearwatch.core.cluster.RosterClient;
 import org.nearwatch.core.cluster.TimeOfDay;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Revision;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Tick;
@@ -194,11 +196,6 @@ public final class GatewayNode implements Node {
     return keeps;
   }
 
-  /** Whether the plan has {@link Plan#oldSpellings}. */
-  public boolean isRespelling() {
-    return plans.plan().oldSpellings();
-  }
-
   /** The time of day, even if this machine's clock is wrong. Safe on any thread. */
   public InstantSource clock() {
     return time;
@@ -295,7 +292,7 @@ public final class GatewayNode implements Node {
     if (noTime != null) {
       return noTime;
     }
-    int subscribes = Write.count(writes, Records.SUBSCRIBE);
+    int subscribes = Write.countSearches(writes);
     RoomGate.Price price = RoomGate.Price.of(writes);
     RoomGate.Refusal ofStore = subscribes == 0 ? null : fullDisks.refusalOfSubscribes();
     RoomGate.Refusal noRoom = ofStore == null ? refusalOf(writes, price) : ofStore;
@@ -316,6 +313,7 @@ public final class GatewayNode implements Node {
                 expiries.dated(piece, plans.plan(), doubtful),
                 beganMillis,
                 isAwaited,
+                revision -> objectionTo(revision, noRoom),
                 log,
                 answered);
     Consumer<List<Outcome>> charged = admits ? room.charge(price, writer::position, done) : done;
@@ -335,6 +333,18 @@ public final class GatewayNode implements Node {
           });
     }
     return null;
+  }
+
+  /** What the log does for a subscribe, which it cannot see in an edit. */
+  private @Nullable Outcome objectionTo(byte[] revision, RoomGate.@Nullable Refusal noRoom) {
+    Group group = plans.plan().locate(Records.key(revision, 0, 0));
+    if (SubscribeFacts.expiresAtMillis(revision, Revision.searchAt(revision, 0)) <= time.millis()) {
+      return new Outcome(Outcome.Status.EXPIRED, 0, null);
+    }
+    return noRoom != null
+            && (noRoom.groups() == null || (group != null && noRoom.groups().contains(group.id())))
+        ? new Outcome(Outcome.Status.REFUSED, 0, null, noRoom.reason())
+        : null;
   }
 
   private RoomGate.@Nullable Refusal refusalOf(List<Write> writes, RoomGate.Price price) {

@@ -43,7 +43,9 @@ public final class LateWrites {
     } else if (!isTrial) {
       return undated("each write, or a late try could be stored twice");
     } else if (writes.stream().anyMatch(write -> write.isKeyed() && write.draft() != null)) {
-      return undated("a put or withdrawal that has a key, or a late try could undo a newer write");
+      return undated(
+          "a put, a withdrawal or a resubscribe that has a key, or a late try could undo a newer"
+              + " write");
     } else if (!writer.feedEnd().isKnown()) {
       return noLeader();
     }

@@ -24,6 +24,7 @@ import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.record.Phrases;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Revision;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.Terms;
 import org.nearwatch.feed.Write;
@@ -64,7 +65,7 @@ final class RoomGate {
       long router = 0;
       long store = 0;
       for (Write write : writes) {
-        byte[] record = write.record();
+        byte[] record = Revision.searchOf(write.subject());
         if (Records.kind(record, 0) == Records.SUBSCRIBE) {
           int k = Records.k(record, 0) + SubscribeFacts.spares(record, 0);
           int from = Records.wordsFrom(record, 0);

@@ -79,7 +79,10 @@ final class CheckedWrites {
   private static boolean brings(byte[] data, int at, int length) {
     return switch (Records.kind(data, at)) {
       case Records.POST, Records.REPOST, Records.SUBSCRIBE -> true;
-      case Records.EDIT -> Edit.read(data, at, length).post() != null;
+      case Records.EDIT -> {
+        byte[] post = Edit.read(data, at, length).post();
+        yield post != null && post[0] != Records.UNSUBSCRIBE;
+      }
       default -> false;
     };
   }

@@ -456,39 +456,25 @@ final class FeedState {
           storeRefill(key, check, data, at, length);
       case Records.RESPELL ->
           storedIf(!plan.hasStore() && storeStamped(key, check, digest, data, at, length, closed));
-      case Records.REVISE ->
-          storedIf(
-              plan.hasStore()
-                  && plan.level() >= Records.SEARCH_LEVEL
-                  && storeStamped(key, check, digest, data, at, length, closed));
       case Records.SUBSCRIBE ->
           SubscribeFacts.expiresAtMillis(data, at) == SubscribeFacts.PASSED
               ? Verdict.EXPIRED
               : storedIf(storeStamped(key, check, digest, data, at, length, closed));
       default ->
           storedIf(
-              BlindExpiry.is(data, at, length)
-                  ? storeForEveryGroup(key, check, digest, data, at, length)
-                  : storeStamped(key, check, digest, data, at, length, closed));
+              !BlindExpiry.is(data, at, length)
+                  && storeStamped(key, check, digest, data, at, length, closed));
     };
   }
 
-  /** They are in one tick, so no split or merge comes between them. The last has the retry key. */
-  private boolean storeForEveryGroup(
-      long key, long check, long digest, byte[] data, int at, int length) {
-    if (!plan.hasStore() || plan.level() < Records.SEARCH_LEVEL || plan.groups().isEmpty()) {
-      return false;
-    }
+  /** They are in one tick, so no split or merge comes between them. The last has the key. */
+  private void storeForEveryGroup(long key, long check, byte[] expiry) {
     int number = 0;
     for (int group : plan.groups().keySet()) {
-      if (number == plan.groups().size() - 1) {
-        append(key, check, digest, 0, 0, data, at, length);
-      } else {
-        append(position, 0, 0, 0, 0, data, at, length);
-      }
-      Records.stamp(records.array(), records.size() - length, number++, 0, group);
+      boolean isLast = number == plan.groups().size() - 1;
+      append(isLast ? key : position, isLast ? check : 0, 0, 0, 0, expiry, 0, expiry.length);
+      Records.stamp(records.array(), records.size() - expiry.length, number++, 0, group);
     }
-    return true;
   }
 
   private static Verdict storedIf(boolean stored) {
@@ -508,7 +494,7 @@ final class FeedState {
 
   /** The note comes last, and its row has the edit's retry key and answer. */
   private Verdict storeEdit(long key, long check, long digest, Edit edit) {
-    if (!plan.hasStore()) {
+    if (!plan.hasStore() || (edit.isOfSearch() && groupOfSearch(edit) == null)) {
       return Verdict.REJECTED;
     }
     long read = ordinalOfRead(edit.readAt());
@@ -537,10 +523,25 @@ final class FeedState {
     removes.forEach(this::storeRemove);
     Edit.Name id = edit.id();
     byte[] post = edit.post();
-    if (id != null && post != null) {
+    if (id != null && post != null && BlindExpiry.is(post, 0, post.length)) {
+      storeForEveryGroup(RecentWrites.keyOfPut(id), id.check(), post);
+    } else if (id != null && post != null && edit.isOfSearch()) {
+      append(RecentWrites.keyOfPut(id), id.check(), 0, 0, 0, post, 0, post.length);
+      stampLast(post.length, Records.key(post, 0, 0), Objects.requireNonNull(groupOfSearch(edit)));
+    } else if (id != null && post != null) {
       storePost(RecentWrites.keyOfPut(id), id.check(), 0, post, 0, post.length);
     }
     return ordinal > before;
+  }
+
+  private @Nullable Group groupOfSearch(Edit edit) {
+    return revisesSearches()
+        ? plan.answerer(Records.key(Objects.requireNonNull(edit.post()), 0, 0))
+        : null;
+  }
+
+  private boolean revisesSearches() {
+    return plan.hasStore() && plan.level() >= Records.SEARCH_LEVEL && !plan.lanes().isEmpty();
   }
 
   private Verdict storeRepost(long key, long check, long digest, Edit edit) {
@@ -677,11 +678,18 @@ final class FeedState {
     if (group == null || (subscribes && closed.contains(group.id()))) {
       return false;
     }
-    int anchor = subscription.anchor();
-    int lane = subscription.lane();
-    append(key, check, digest, anchor, lane, data, at, length);
-    Records.stamp(records.array(), records.size() - length, anchor, lane, group.id());
+    if (!subscribes && revisesSearches()) {
+      // By this row an edit is known to have come too late.
+      Edit.Name name = Edit.nameOfSearch(subscription.position());
+      append(RecentWrites.keyOfPut(name), name.check(), 0, 0, 0, Records.note(), 0, 1);
+    }
+    append(key, check, digest, subscription.anchor(), subscription.lane(), data, at, length);
+    stampLast(length, subscription, group);
     return true;
+  }
+
+  private void stampLast(int length, SubscriptionKey key, Group group) {
+    Records.stamp(records.array(), records.size() - length, key.anchor(), key.lane(), group.id());
   }
 
   private void append(

@@ -11,8 +11,9 @@ import org.nearwatch.feed.Edit;
  *
  * <p>Every record has a row there. A post that came with no lookup is found by its id already. The
  * row of an edit's post gets a key from its id too, and that of a remove or a renewal from the
- * position that it names. So the log needs no further memory, file or audit for this, and a lookup
- * may be as old as the retry window.
+ * position that it names. A revision and the end of a subscription have a row like an edit's post.
+ * So the log needs no further memory, file or audit for this, and a lookup may be as old as the
+ * retry window.
  */
 final class RecentWrites {
   private static final long PUT = 0x7075745f706f7374L;

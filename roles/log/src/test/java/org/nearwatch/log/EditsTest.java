@@ -27,7 +27,9 @@ import org.nearwatch.core.record.Reach;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.Renewal;
+import org.nearwatch.core.record.Revision;
 import org.nearwatch.core.record.SubscribeFacts;
+import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Value;
 import org.nearwatch.core.record.Widen;
 import org.nearwatch.feed.Edit;
@@ -124,6 +126,31 @@ class EditsTest {
     assertThat(again).isEqualTo(new Outcome(DUPLICATE, first.position(), null, "", first.effect()));
     assertThat(end).isEqualTo(newer);
     assertThat(append(withdraw("b", "k", end)).status()).isEqualTo(CONFLICT);
+  }
+
+  @Test
+  void trapARevisionOrAnExpiryIsStaleOnceItsSearchHasChangedOrEnded() {
+    foundStore();
+    log.propose(new PlanChange(1, List.of(new Step.SetLevel(Records.SEARCH_LEVEL))));
+    SubscriptionKey search = append(subscribe(1)).key();
+    long read = end;
+    Outcome first = append(revise(search, "a", read));
+
+    assertThat(first.status()).isEqualTo(STORED);
+    assertThat(append(revise(search, "b", read)).status()).isEqualTo(STALE);
+    assertThat(
+            append(new Write(Edit.ofSearch(read, false, Records.expiry(search)).toRecord(), null))
+                .status())
+        .isEqualTo(STALE);
+
+    read = end;
+    append(new Write(Records.unsubscribe(search), null));
+
+    assertThat(append(revise(search, "b", read)).status()).isEqualTo(STALE);
+    assertThat(append(revise(search, "a", read)))
+        .extracting(Outcome::status, Outcome::position)
+        .containsExactly(DUPLICATE, first.position());
+    assertThat(records.values()).filteredOn(record -> record[0] == Records.REVISE).hasSize(1);
   }
 
   @Test
@@ -325,6 +352,12 @@ class EditsTest {
     return LongStream.of(posts)
         .mapToObj(at -> Removal.of(at, post, Removal.Reason.WITHDRAWN))
         .toList();
+  }
+
+  private static Write revise(SubscriptionKey search, String key, long readAt) {
+    byte[] revision = Revision.of(search, subscribe(1).subject());
+    return Write.draftOfSearch(revision, key.getBytes(UTF_8), revision)
+        .as(Edit.ofSearch(readAt, false, revision));
   }
 
   private static Write widen(int group) {

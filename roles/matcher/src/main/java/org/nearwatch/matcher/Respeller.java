@@ -20,8 +20,8 @@ import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Revision;
 import org.nearwatch.core.record.SpelledWords;
 import org.nearwatch.core.record.Speller;
-import org.nearwatch.engine.Engine;
 import org.nearwatch.engine.SubscriptionView;
+import org.nearwatch.feed.Edit;
 import org.nearwatch.feed.FeedWriter;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
@@ -32,7 +32,7 @@ import org.nearwatch.matcher.disk.BodyStore;
 /**
  * While the plan has {@link Plan#oldSpellings}, goes through the live copies one by one, and writes
  * respells for each subscription that lacks any of today's, or with a store a {@link Revision}. All
- * holders of a group do so, since either may be stored twice.
+ * holders of a group do so, since a respell may be stored twice, and a second revision is stale.
  */
 final class Respeller {
   /** A new spelling draws posts from everywhere for a moment, as a new subscription does. */
@@ -113,7 +113,8 @@ final class Respeller {
     } else {
       long[] some = new long[Math.min(BATCH, waiting.size())];
       Arrays.setAll(some, _ -> waiting.dequeueLong());
-      bodies.fetch(some, records -> respell(copy, some, records));
+      long[] versions = Arrays.stream(some).map(each -> versionOf(copy, each)).toArray();
+      bodies.fetch(versions, records -> respell(copy, some, versions, records));
     }
   }
 
@@ -136,16 +137,22 @@ final class Respeller {
     return copy.isLive() && !doneGroups.contains(copy.group);
   }
 
-  private void respell(Copy copy, long[] subscriptions, byte[] @Nullable [] records) {
+  private static long versionOf(Copy copy, long subscription) {
+    SubscriptionView view = copy.engine().view(subscription);
+    return view == null ? subscription : view.version();
+  }
+
+  private void respell(
+      Copy copy, long[] subscriptions, long[] versions, byte[] @Nullable [] records) {
     List<Write> writes = new ArrayList<>();
     hasGaps |= !copy.isRunning();
     for (int i = 0; i < subscriptions.length && copy.isRunning(); i++) {
-      byte[] subscribe = records[i];
-      if (subscribe != null && subscribe.length > 0) {
-        recordsFor(copy.engine(), subscriptions[i], subscribe)
-            .forEach(record -> writes.add(new Write(record, null)));
+      SubscriptionView view = copy.engine().view(subscriptions[i]);
+      byte[] record = records[i];
+      if (view != null && view.version() == versions[i] && record != null && record.length > 0) {
+        recordsFor(copy, view, record).forEach(each -> writes.add(new Write(each, null)));
       } else {
-        hasGaps |= copy.engine().contains(subscriptions[i]);
+        hasGaps |= view != null;
       }
     }
     if (writes.isEmpty()) {
@@ -162,22 +169,23 @@ final class Respeller {
             });
   }
 
-  private List<byte[]> recordsFor(Engine engine, long position, byte[] subscribe) {
-    SubscriptionView view = engine.view(position);
-    // Only this release has revisions.
-    if (view == null || view.version() != position || Records.k(subscribe, 0) == 0) {
+  private List<byte[]> recordsFor(Copy copy, SubscriptionView view, byte[] record) {
+    byte[] subscribe = Revision.searchOf(record);
+    // Only this release has searches with no k.
+    if (Records.k(subscribe, 0) == 0) {
       return List.of();
     }
-    List<byte[]> today = runsOf(position, subscribe);
+    List<byte[]> today = runsOf(view.version(), subscribe);
     if (view.hasSpares()) {
       return SpelledWords.grown(subscribe, today)
-          .map(grown -> Revision.of(view.key(), position, grown))
+          .map(grown -> Revision.respelling(view.version(), record, grown))
+          .map(revision -> Edit.ofSearch(copy.position, /* leads= */ false, revision).toRecord())
           .stream()
           .toList();
     }
     return IntStream.range(0, today.size())
         .mapToObj(run -> Records.respell(view.key(), run, today.get(run)))
-        .filter(engine::gainsBy)
+        .filter(copy.engine()::gainsBy)
         .toList();
   }
 

@@ -1,8 +1,10 @@
 package org.nearwatch.store;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.nearwatch.alerts.index.AlertIndex;
 import org.nearwatch.alerts.index.OutputSample;
 import org.nearwatch.alerts.index.PostSampler;
@@ -14,7 +16,9 @@ import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
-import org.nearwatch.core.record.SubscribeFacts;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Revision;
+import org.nearwatch.storage.Stored;
 import org.nearwatch.store.index.Contents;
 
 /**
@@ -136,6 +140,7 @@ final class AlertKeeper {
     private final long leaptTo;
 
     private long loadedThrough;
+    private boolean hasSubscribes;
     private boolean isLoaded;
     private boolean hasMetDamage;
 
@@ -165,19 +170,7 @@ final class AlertKeeper {
         loop.schedule(1, this::load);
         return;
       }
-      int[] bytes = {0};
-      boolean wasRead =
-          copy.read(
-              _ ->
-                  isLoaded =
-                      contents.visitAlerting(
-                          loadedThrough,
-                          each -> {
-                            index.add(each.position(), each.record());
-                            loadedThrough = each.position();
-                            bytes[0] += each.record().length;
-                            return bytes[0] < PAGE_BYTES;
-                          }));
+      boolean wasRead = copy.read(_ -> loadPage());
       hasMetDamage = !wasRead;
       review();
       if (!isLoaded) {
@@ -185,11 +178,29 @@ final class AlertKeeper {
       }
     }
 
-    /** Until it has loaded, the last page will bring this one. */
+    /** First the subscribes, and then the revisions. A page has each search as it is just then. */
+    private void loadPage() throws IOException {
+      int[] bytes = {0};
+      Predicate<Stored> add =
+          each -> {
+            index.add(each.position(), each.record());
+            loadedThrough = each.position();
+            bytes[0] += each.record().length;
+            return bytes[0] < PAGE_BYTES;
+          };
+      if (!hasSubscribes && contents.visitAlerting(loadedThrough, add)) {
+        hasSubscribes = true;
+        loadedThrough = 0;
+      }
+      isLoaded = hasSubscribes && contents.visitAlertingRevisions(loadedThrough, add);
+    }
+
     @Override
-    public void added(long position, byte[] subscribe) {
-      if (isLoaded && SubscribeFacts.alerts(subscribe, 0)) {
-        index.add(position, subscribe);
+    public void added(long position, byte[] record) {
+      if (Revision.alerts(record)) {
+        index.add(position, record);
+      } else if (record[0] == Records.REVISE) {
+        removed(Records.target(record, 0));
       }
     }
 

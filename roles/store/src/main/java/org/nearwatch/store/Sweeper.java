@@ -202,7 +202,7 @@ final class Sweeper {
         (post, reason) -> {
           byte[] remove =
               switch (Records.kind(post.record(), 0)) {
-                case Records.SUBSCRIBE ->
+                case Records.SUBSCRIBE, Records.REVISE ->
                     Records.expiry(Records.key(post.record(), 0, post.position()));
                 case Records.UNSUBSCRIBE -> post.record();
                 default -> Removal.of(post.position(), post.record(), reason);
@@ -224,7 +224,8 @@ final class Sweeper {
       if (record[0] == Records.REMOVE) {
         ofPosts.add(record);
       } else {
-        writes.add(new Write(record, null));
+        // It must not end a search whose expiry has been put off since.
+        writes.add(new Write(Edit.ofSearch(readAt, /* leads= */ false, record).toRecord(), null));
       }
     }
     writes.add(new Write(Edit.sweep(readAt, ofPosts).toRecord(), null));

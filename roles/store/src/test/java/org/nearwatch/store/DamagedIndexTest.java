@@ -80,7 +80,7 @@ class DamagedIndexTest {
       sound.add(++position, note(i == 30 || i == 149, subscribe(i)));
       if (i % 7 == 0) {
         var key = Records.key(subscribe(i), 0, position);
-        byte[] revision = Revision.of(key, Revision.ANY_BASIS, subscribe(i));
+        byte[] revision = Revision.of(key, subscribe(i));
         sound.revise(++position, note(i == 105, revision));
       }
     }
@@ -136,6 +136,7 @@ class DamagedIndexTest {
           contents -> describe(contents.pins(extent, Pins.Cursor.START, 1 << 20).subscribes()));
       long after = number * position / 50;
       asks.add(contents -> all(each -> contents.visitAlerting(after, each)));
+      asks.add(contents -> all(each -> contents.visitAlertingRevisions(after, each)));
       asks.add(contents -> all(each -> contents.visitSubscribes(null, after, after + 9, each)));
     }
     return asks;

@@ -69,6 +69,66 @@ class AlertsIT {
     }
   }
 
+  @Test
+  void aChangedSearchStaysChangedThroughARestartARebuildAndARestore() throws Exception {
+    Path backup = Programs.freshFolder("changed-backup");
+    String layout = Cluster.SMALLEST + " --set checkpoint_millis=500 --set retention_bytes=0";
+    String id;
+    try (var cluster = Cluster.start("changed", layout)) {
+      JsonNode receipt =
+          cluster.insist("POST", "/v1/subscriptions", HOUSES.replace("-122.3", "13.4"));
+      id = receipt.path("id").asText();
+      long since = receipt.path("position").asLong();
+      change(cluster, id, "\"paused\": true");
+      put(cluster, "while-paused", "boat", 90);
+      change(cluster, id, "\"k\": 5");
+      put(cluster, "house", "house", 90);
+      long end = put(cluster, "boat", "boat", 90);
+      assertChanged(cluster, id, "boat", "while-paused");
+      assertThat(alerts(cluster, id, since, end)).containsExactly("boat new");
+
+      cluster.restartAll();
+      cluster.awaitHealthy();
+      assertChanged(cluster, id, "boat", "while-paused");
+      assertThat(alerts(cluster, id, since, end)).containsExactly("boat new");
+
+      for (NodeProcess matcher : cluster.withRole("matcher")) {
+        matcher.kill();
+        matcher.wipe();
+      }
+      for (NodeProcess matcher : cluster.withRole("matcher")) {
+        matcher.start();
+      }
+      cluster.awaitHealthy();
+      assertChanged(cluster, id, "boat", "while-paused");
+      run(BackupWithStoreIT.backUp(cluster, backup));
+    }
+    try (var cluster =
+        BackupWithStoreIT.restore(backup, "changed-restored", layout, "--matchers=1")) {
+      cluster.awaitHealthy();
+      long after = put(cluster, "house", "house", 80);
+      assertThat(alerts(cluster, id, after, put(cluster, "later", "boat", 70)))
+          .containsExactly("later new");
+      assertChanged(cluster, id, "boat", "later", "while-paused");
+    }
+  }
+
+  /** To boats, with the pin where the posts are. */
+  private void change(Cluster cluster, String id, String field) throws Exception {
+    String body =
+        HOUSES.replace("\"houses\"", "\"" + keys++ + "\", " + field).replace("house", "boat");
+    cluster.insist("PUT", "/v1/subscriptions/" + id, body);
+  }
+
+  private static void assertChanged(Cluster cluster, String id, String... matches)
+      throws Exception {
+    JsonNode read = cluster.insist("GET", "/v1/subscriptions/" + id, "");
+    assertThat(read.path("lon").asDouble()).isEqualTo(-122.3);
+    assertThat(read.path("matches").findValuesAsText("id")).containsExactlyInAnyOrder(matches);
+    JsonNode listed = cluster.insist("GET", "/v1/subscriptions?owner=u17", "");
+    assertThat(listed.path("subscriptions").findValuesAsText("category")).containsExactly("boat");
+  }
+
   private long put(Cluster cluster, String id, String category, int price) throws Exception {
     String body =
         """

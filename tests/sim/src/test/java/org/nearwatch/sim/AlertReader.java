@@ -51,9 +51,8 @@ final class AlertReader {
     this.part = part;
     feed.onWrite(
         (record, position) -> {
-          if (Records.kind(record, 0) == Records.SUBSCRIBE
-              && SubscribeFacts.alerts(record, 0)
-              && part.has(position)) {
+          if (Records.kind(record, 0) == Records.SUBSCRIBE && part.has(position)) {
+
             own.add(feed.subscription(position));
           }
         });
@@ -158,10 +157,18 @@ final class AlertReader {
     private void check(Alert alert, long post) {
       trace.count("alert: " + alert.reason());
       Subscription search = feed.subscription(alert.key().position());
+      if (search.versionAt(post) > search.key.position()) {
+        trace.count("alert: of a revised search");
+      }
       NO_ALERT_IS_FALSE.require(
           own.contains(search)
               && search.key.equals(alert.key())
-              && alert.reason() == callFor(search, post),
+              && search.searchAt(post).alerts()
+              && search.searchesFrom(post).stream()
+                  .anyMatch(
+                      each ->
+                          alert.reason() == callFor(search, each, post)
+                              && alert.rank() == each.rank(feed.post(post))),
           () -> "%s got %s for post %d".formatted(search, alert.reason(), post));
       NO_ALERT_COMES_TWICE.require(
           post > position && sent.add(new Identity(search.key.position(), post)),
@@ -176,7 +183,9 @@ final class AlertReader {
         for (long post = position + 1; post <= at && !search.hasEndedBy(feed.end()); post++) {
           var owed = new Identity(search.key.position(), post);
           NO_ALERT_IS_MISSED.require(
-              sent.contains(owed) || callFor(search, post) == null,
+              sent.contains(owed)
+                  || search.searchesFrom(post).stream()
+                      .anyMatch(each -> callFor(search, each, owed.post()) == null),
               () -> owed + " was not sent by " + at);
         }
       }
@@ -185,22 +194,23 @@ final class AlertReader {
       read(taken);
     }
 
-    private Alert.Reason callFor(Subscription search, long at) {
+    private Alert.Reason callFor(Subscription search, Search version, long at) {
       Listing post = feed.post(at);
       if (post == null
           || post.sent.position != at
           || PostFacts.isOverdue(feed.stored(at), 0)
           || at < search.key.position()
           || search.hasEndedBy(at)
-          || !search.matches(post)) {
+          || !version.alerts()
+          || !version.matches(post)) {
         return null;
       }
       Listing previous = feed.replacedBy(post);
-      if (previous == null || !search.matches(previous)) {
+      if (previous == null || !version.matches(previous)) {
         return previous == null ? Alert.Reason.NEW : Alert.Reason.ENTERED;
       }
       boolean dropped = post.price != Traffic.NO_PRICE && post.price < previous.price;
-      return dropped && search.watchesPrice() ? Alert.Reason.DROP : null;
+      return dropped && version.watchesPrice() ? Alert.Reason.DROP : null;
     }
 
     private void read(Runnable taken) {

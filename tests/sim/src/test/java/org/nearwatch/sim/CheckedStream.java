@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.record.Edition;
+import org.nearwatch.core.record.Records;
 import org.nearwatch.delivery.EventSink;
 import org.nearwatch.delivery.SharedPost;
 
@@ -34,6 +36,7 @@ final class CheckedStream implements EventSink {
   private boolean stalled;
   private int repeats;
   private int matchesSent;
+  private @Nullable Edition edition;
 
   /** Since its last progress. The next may then have waited for the reader, as in a socket. */
   private boolean hasStalled;
@@ -116,6 +119,11 @@ final class CheckedStream implements EventSink {
   }
 
   @Override
+  public void revised(int index, Edition told) {
+    edition = told;
+  }
+
+  @Override
   public void result(int index, long at, long[] order, List<SharedPost> matches) {
     advance("stream: result", at);
     Subscription subscription = watched.get(index);
@@ -123,7 +131,19 @@ final class CheckedStream implements EventSink {
         subscription != null && !ended[index], () -> "a result came for " + subscription);
     feed.checkResult(RESULTS_ARE_EXACT, subscription, at, order);
     feed.checkBodies(matches);
-    long[] had = delta && latest[index] != null ? latest[index] : new long[0];
+    long version = subscription.versionAt(at);
+    byte[] search = subscription.searchAt(at).record;
+    RESULTS_ARE_EXACT.require(
+        version == subscription.key.position()
+            ? edition == null
+            : new Edition(version, Records.latE7(search, 0), Records.lonE7(search, 0))
+                .equals(edition),
+        () -> subscription + " came at " + at + " as " + edition);
+    edition = null;
+    long[] had =
+        delta && latest[index] != null && subscription.versionAt(shownAt[index]) == version
+            ? latest[index]
+            : new long[0];
     boolean resumes = carried.get(index);
     carried.clear(index);
     if (resumes && subscription.hasSpares()) {
@@ -193,6 +213,9 @@ final class CheckedStream implements EventSink {
       if (!ended[i]) {
         PROGRESS_IS_TRUE.require(latest[i] != null, () -> subscription + " has had no event");
         feed.checkResult(PROGRESS_IS_TRUE, subscription, at, latest[i]);
+        PROGRESS_IS_TRUE.require(
+            subscription.versionAt(at) <= subscription.versionAt(shownAt[i]),
+            () -> subscription + " has had no event since its revision, by " + at);
       }
     }
   }

@@ -27,6 +27,7 @@ import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.Roll;
 import org.nearwatch.core.record.StandIn;
+import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.record.Widen;
 import org.nearwatch.delivery.SharedPost;
@@ -157,10 +158,10 @@ final class Feed {
       case Records.REMOVE -> removed(position, record);
       case Records.FILL -> filled(position, Fill.read(record, 0, record.length));
       case Records.SUBSCRIBE -> subscribed(new Subscription(position, record, posts));
-      case Records.UNSUBSCRIBE -> subscriptions.get(Records.target(record, 0)).end(position);
+      case Records.UNSUBSCRIBE -> ended(position, record);
       case Records.REVISE -> {
-        boolean counts = subscriptions.get(Records.target(record, 0)).revise(position, record);
-        trace.count(counts ? "revised" : "revised in vain");
+        subscriptions.get(Records.target(record, 0)).revise(position, record);
+        trace.count("revised");
       }
       case Records.SLEEP, Records.KEEP -> called(position, Roll.read(record, 0, record.length));
       case Records.WIDEN -> widened(position, Widen.read(record, 0, record.length));
@@ -171,6 +172,18 @@ final class Feed {
     } else if (Records.kind(record, 0) <= Records.SUBSCRIBE) {
       writeListeners.forEach(listener -> listener.accept(record, position));
     }
+  }
+
+  private void ended(long position, byte[] record) {
+    Subscription subscription = subscriptions.get(Records.target(record, 0));
+    if (Records.isExpiry(record, 0, record.length)) {
+      trace.count("search expired");
+      long expiry = SubscribeFacts.expiresAtMillis(subscription.searchAt(position).record, 0);
+      RESULTS_ARE_EXACT.require(
+          expiry <= cluster.world.wallMillis() + sharedLeadMillis(),
+          () -> subscription + " expired early, at " + position);
+    }
+    subscription.end(position);
   }
 
   private void reworded(Listing post) {
@@ -188,13 +201,16 @@ final class Feed {
   private void called(long position, Roll roll) {
     sleeps += roll.kind() == Records.SLEEP ? 1 : 0;
     for (long each : roll.subscriptions()) {
-      subscriptions.get(each).naps.called(position, roll);
+      if (subscriptions.get(each).searchAt(position).k > 0) {
+        subscriptions.get(each).naps.called(position, roll);
+      }
     }
   }
 
   private void widened(long position, Widen widen) {
     widen.entries().stream()
         .filter(Widen.Entry::wakes)
+        .filter(each -> subscriptions.get(each.subscription()).isWidenedBy(each, position))
         .forEach(each -> subscriptions.get(each.subscription()).naps.woken(position));
     widenListeners.forEach(each -> each.accept(widen));
   }

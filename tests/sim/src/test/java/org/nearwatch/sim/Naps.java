@@ -25,10 +25,11 @@ final class Naps {
 
   void woken(long position) {
     usedAt = isAsleep() ? position : usedAt;
-    revised(position);
+    revised(position, true);
   }
 
-  void revised(long position) {
+  void revised(long position, boolean hasK) {
+    usedAt = hasK ? usedAt : 0;
     if (isAsleep()) {
       ends.put(position, position);
     }

@@ -17,6 +17,7 @@ import org.nearwatch.changes.protocol.Page;
 import org.nearwatch.changes.protocol.Part;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
@@ -226,6 +227,8 @@ final class Notifier {
                 && Arrays.stream(order).anyMatch(at -> at == post.position()),
             () -> subscription + " has no new match " + post.position());
         boolean first = sent.add(new Match(key.position(), post.position()));
+        checkDistance(
+            subscription, post, change.ranks().isEmpty() ? null : change.ranks().getDouble(i));
         trace.count(first ? "changes: match" : "changes: match again");
         checkCause(subscription, post, change.causes().get(i), first);
         lastCause = change.causes().get(i);
@@ -233,6 +236,19 @@ final class Notifier {
       }
 
       requireSent(RESULTS_ARE_EXACT, subscription);
+    }
+
+    /** With no rank, a gateway measures from the first pin. */
+    private void checkDistance(Subscription subscription, SharedPost post, @Nullable Double rank) {
+      RESULTS_ARE_EXACT.require(
+          rank == null
+              ? subscription.versionAt(position) == subscription.key.position()
+              : Math.abs(
+                      Sphere.meters(rank)
+                          - Sphere.meters(
+                              subscription.searchAt(position).rank(feed.post(post.position()))))
+                  < 0.001,
+          () -> "%s has %d at the rank %s".formatted(subscription, post.position(), rank));
     }
 
     /** No alert is lost: a post that has been a match ever since it was posted is news. */

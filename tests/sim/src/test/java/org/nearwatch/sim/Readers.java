@@ -77,7 +77,8 @@ final class Readers {
         feed.checkResult(RESULTS_ARE_EXACT, subscription, position, order);
         feed.checkBodies(matches);
         RESULTS_ARE_EXACT.require(
-            Arrays.equals(subscribe, subscription.record), () -> subscription + " has changed");
+            Arrays.equals(subscribe, subscription.searchAt(position).record),
+            () -> subscription + " has another search at " + position);
       }
       case ReadOutcome.Gone(long position) -> {
         feed.show(position, owed);

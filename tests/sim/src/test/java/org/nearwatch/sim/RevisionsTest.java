@@ -24,7 +24,12 @@ class RevisionsTest {
     Simulation simulation = revised(seed);
 
     assertThat(ChangesTest.follow(simulation, seed, simulation::run))
-        .containsKeys("revised", "revised in vain", "changes: old match after a revision");
+        .containsKeys(
+            "revised",
+            "revise: DUPLICATE",
+            "revise: ENDED",
+            "search expired",
+            "changes: old match after a revision");
   }
 
   @ParameterizedTest(name = "seed {0}")
@@ -49,6 +54,20 @@ class RevisionsTest {
 
     assertThat(ChangesTest.follow(simulation, seed, story))
         .containsKeys("revised", "plan: Rebuild");
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void noAlertIsMissedOrFalseWhileSearchesMovePauseAndLoseTheirK(long seed) {
+    var run = new AlertRun(seed);
+    Simulation simulation = run.simulation;
+    new Reviser(simulation, new Dice(new SplittableRandom(seed * 31)));
+
+    var counts = ChangesTest.follow(simulation, seed, simulation::run);
+    run.settle();
+    run.requireFresh();
+
+    assertThat(counts).containsKeys("revised", "alert: of a revised search");
   }
 
   private static Simulation revised(long seed) {

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
+import org.nearwatch.core.record.Tags;
 
 /**
  * One version of a subscription, and its matches at every position by a plain scan of the posts.
@@ -19,6 +20,7 @@ final class Search {
       Comparator.comparingDouble(Ranked::rank).thenComparingLong(each -> each.post().position);
 
   final SubscribeFacts facts;
+  final byte[] record;
   final int k;
   private final List<Listing> posts;
   private final List<String> keywords;
@@ -37,6 +39,7 @@ final class Search {
   /** {@code posts} goes on growing. So many of them are {@code older} than the subscription. */
   Search(byte[] record, List<Listing> posts, int older) {
     this.posts = posts;
+    this.record = record;
     facts = SubscribeFacts.of(record, 0);
     k = Records.k(record, 0);
     List<String> fields = Listing.wordsOf(record).lines().map(each -> " " + each + " ").toList();
@@ -69,6 +72,15 @@ final class Search {
     }
   }
 
+  boolean alerts() {
+    return facts.tags().has(Tags.Tag.ALERT) && !facts.tags().has(Tags.Tag.PAUSED);
+  }
+
+  /** Of one that alerts: whether a drop in price does. */
+  boolean watchesPrice() {
+    return facts.tags().get(Tags.Tag.ALERT).length > 0;
+  }
+
   /** By its words, its price and its place alone. */
   boolean matches(Listing post) {
     return (keywords.getFirst().startsWith(" @") || keywords.stream().anyMatch(post::mentions))
@@ -78,7 +90,7 @@ final class Search {
         && rank(post) <= facts.cap();
   }
 
-  private double rank(Listing post) {
+  double rank(Listing post) {
     double[] at = post.vector;
     return Sphere.rank(at[0] - pin[0], at[1] - pin[1], at[2] - pin[2]);
   }

@@ -1,7 +1,11 @@
 package org.nearwatch.sim;
 
+import static org.nearwatch.sim.Promise.RESULTS_ARE_EXACT;
+
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -10,8 +14,8 @@ import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Revision;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
-import org.nearwatch.core.record.Tags;
-import org.nearwatch.core.wire.Bytes;
+import org.nearwatch.core.record.Terms;
+import org.nearwatch.core.record.Widen;
 
 /** A subscription in the feed, and its result at every position by a plain scan of the posts. */
 final class Subscription {
@@ -41,7 +45,7 @@ final class Subscription {
 
   /** Whether matches can leave its result, and older posts enter it. */
   boolean hasSpares() {
-    return facts.spares() > 0;
+    return facts.spares() > 0 || versions.size() > 1;
   }
 
   void filled(long position) {
@@ -112,30 +116,38 @@ final class Subscription {
     return versions.get(versionAt(position)).liveMatchesAt(position);
   }
 
-  /** By the words, the price and the place of its first search alone. */
-  boolean matches(Listing post) {
-    return versions.firstEntry().getValue().matches(post);
+  void revise(long position, byte[] revision) {
+    RESULTS_ARE_EXACT.require(
+        !hasEndedBy(position), () -> this + " has ended, and is revised at " + position);
+    byte[] search = Revision.searchOf(revision);
+    naps.revised(position, Records.k(search, 0) > 0);
+    versions.put(position, new Search(search, posts, olderPosts));
   }
 
-  /** Takes a revision, and says whether it counts. */
-  boolean revise(long position, byte[] revision) {
-    long basis = Bytes.getLong(revision, Revision.searchAt(revision, 0) - Long.BYTES);
-    boolean counts = !hasEndedBy(position) && (basis == 0 || basis == versions.lastKey());
-    if (counts) {
-      naps.revised(position);
-      versions.put(position, new Search(Revision.searchOf(revision), posts, olderPosts));
-    }
-    return counts;
+  /**
+   * Whether a widen has the pin and the words that it has now, and is not of an earlier version.
+   */
+  boolean isWidenedBy(Widen.Entry widen, long position) {
+    byte[] search = searchAt(position).record;
+    return widen.latE7() == Records.latE7(search, 0)
+        && widen.lonE7() == Records.lonE7(search, 0)
+        && Listing.wordsOf(search)
+            .lines()
+            .allMatch(word -> IntList.of(widen.terms()).contains(Terms.of(word)));
+  }
+
+  Search searchAt(long position) {
+    return versions.get(versionAt(position));
+  }
+
+  /** The one that holds at a position, and all later ones so far. */
+  Collection<Search> searchesFrom(long position) {
+    return versions.tailMap(versionAt(position), true).values();
   }
 
   /** The position of its last revision up to a position, or else its own. */
   long versionAt(long position) {
     return versions.floorKey(Math.max(position, key.position()));
-  }
-
-  /** Of one that alerts: whether a drop in price does. */
-  boolean watchesPrice() {
-    return facts.tags().get(Tags.Tag.ALERT).length > 0;
   }
 
   @Override

@@ -145,9 +145,31 @@ final class Traffic {
     return subscribe(near(dice.oneIn(5) ? dice.any(TOWNS) : hotspot), serial);
   }
 
-  /** The search of a revision. */
-  byte[] subscribeAt(int latE7, int lonE7) {
-    return subscribe(new Place(latE7, lonE7), 0);
+  /** What a user may make of a search: quite another, or the same elsewhere, paused or resumed. */
+  byte[] edit(byte[] old) {
+    Place here = new Place(Records.latE7(old, 0), Records.lonE7(old, 0));
+    Place place = dice.oneIn(2) ? here : near(dice.any(TOWNS));
+    if (dice.oneIn(2)) {
+      return subscribe(place, 0);
+    }
+    SubscribeFacts facts = SubscribeFacts.of(old, 0);
+    byte[] drop = facts.tags().get(Tags.Tag.ALERT);
+    Tags tags = drop == null ? Tags.NONE : Tags.NONE.with(Tags.Tag.ALERT, drop);
+    return Records.subscribe(
+        place.latE7(),
+        place.lonE7(),
+        Records.k(old, 0),
+        Listing.wordsOf(old).getBytes(UTF_8),
+        new SubscribeFacts(
+            facts.spares(),
+            facts.spares() > 0 && existing(),
+            cap(),
+            facts.keywords(),
+            facts.all(),
+            facts.owner(),
+            facts.where(),
+            drop != null && dice.oneIn(3) ? tags.with(Tags.Tag.PAUSED, new byte[0]) : tags),
+        Arrays.copyOfRange(old, Records.bodyFrom(old, 0), old.length));
   }
 
   private byte[] subscribe(Place place, int serial) {

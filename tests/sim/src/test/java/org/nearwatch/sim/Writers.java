@@ -255,6 +255,7 @@ final class Writers {
         case WITHHELD -> throw new AssertionError("a write that is no edit was withheld");
         case FENCED -> throw new AssertionError("a write with no fence was fenced");
         case EXPIRED -> throw new AssertionError("a write with no expiry had expired");
+        case ENDED, OTHER_OWNER -> throw new AssertionError("no revision got " + outcome);
         case UNKNOWN -> {}
       }
       if (outcome.isInFeed() && sent.chances == 1) {

@@ -17,7 +17,8 @@ import org.nearwatch.core.wire.WireReader;
 /**
  * Takes the feed from a place through an index, and gives the alerts in frames. The index must have
  * been told of the feed through each tick, and may be any further: a search that has ended is owed
- * nothing, and one that is later than a post ignores it. For one thread at a time.
+ * nothing, one that began to alert after a post ignores it, and any version may judge it. For one
+ * thread at a time.
  */
 public final class AlertFinder {
   /** A frame ends here, even within a post's alerts. */
@@ -100,7 +101,7 @@ public final class AlertFinder {
     JudgedPost previous = fed.remove() == null ? null : judgedBefore.take(fed.remove());
     for (AlertSearch search : candidates) {
       Alert.Reason reason = search.reasonFor(judged, previous);
-      if (reason != null && search.position < fed.position()) {
+      if (reason != null && search.after < fed.position()) {
         hits.add(new Hit(search.position, search, reason));
       }
     }

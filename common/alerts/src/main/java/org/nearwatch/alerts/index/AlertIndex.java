@@ -28,6 +28,7 @@ public final class AlertIndex {
   private final Long2ObjectOpenHashMap<AlertSearch> byPosition = new Long2ObjectOpenHashMap<>();
   private final Int2ObjectOpenHashMap<SearchTree> byTerm = new Int2ObjectOpenHashMap<>();
   private long searchBytes;
+  private long filed;
   private volatile int size;
   private volatile long bytes;
 
@@ -37,12 +38,15 @@ public final class AlertIndex {
     return MAP_BYTES + AlertSearch.HEAD_BYTES + subscribe.length + (long) eachSpelling * spellings;
   }
 
-  /** Notes a subscribe that alerts, which is later than all so far. The array is kept. */
-  public void add(long position, byte[] subscribe) {
-    note(() -> file(new AlertSearch(position, subscribe)));
+  /**
+   * Notes a subscribe or a revision that alerts, in the place of any other version. No post meets
+   * the index between the two. The array is kept.
+   */
+  public void add(long position, byte[] record) {
+    note(() -> file(new AlertSearch(++filed, position, record)));
   }
 
-  /** Notes that a subscription has ended, whether it alerts or not. */
+  /** Notes that a subscription has ended or no longer alerts, whether it did or not. */
   public void remove(long position) {
     note(() -> unfile(position));
   }
@@ -91,6 +95,7 @@ public final class AlertIndex {
   }
 
   private void file(AlertSearch search) {
+    unfile(search.position);
     byPosition.put(search.position, search);
     searchBytes += MAP_BYTES + search.heapBytes();
     for (int term : search.terms()) {

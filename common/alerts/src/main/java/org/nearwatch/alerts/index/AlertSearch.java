@@ -15,6 +15,7 @@ import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.ImpliedKeywords;
 import org.nearwatch.core.record.IndexTerms;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Revision;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.Tags;
 import org.nearwatch.core.record.Terms;
@@ -34,13 +35,21 @@ import org.nearwatch.core.wire.WireWriter;
  * {@code all}. Those, {@code none} and the name each follow their length.
  */
 final class AlertSearch {
-  static final Comparator<AlertSearch> BY_POSITION =
-      (one, other) -> Long.compare(one.position, other.position);
+  static final Comparator<AlertSearch> BY_SERIAL =
+      (one, other) -> Long.compare(one.serial, other.serial);
 
   /** This object, and its array's head. */
-  static final int HEAD_BYTES = 80 + 20;
+  static final int HEAD_BYTES = 96 + 20;
 
+  /** Its subscription's. */
   final long position;
+
+  /** Only later posts alert it. */
+  final long after;
+
+  /** Rises in the order in which an index files its searches. */
+  final long serial;
+
   final long box;
   private final double x;
   private final double y;
@@ -51,17 +60,23 @@ final class AlertSearch {
   private final int dropAt;
   private final int addresseeAt;
 
-  AlertSearch(long position, byte[] subscribe) {
-    this.position = position;
+  /** Takes the subscribe or the revision at a position. */
+  AlertSearch(long serial, long version, byte[] record) {
+    this.serial = serial;
+    var key = Records.key(record, 0, version);
+    position = key.position();
+    after = Revision.alertsAfter(version, record);
+    byte[] subscribe = Revision.searchOf(record);
     SubscribeFacts facts = SubscribeFacts.of(subscribe, 0);
-    var key = Records.key(subscribe, 0, position);
+    int latE7 = Records.latE7(subscribe, 0);
+    int lonE7 = Records.lonE7(subscribe, 0);
     double[] pin = new double[3];
-    Sphere.unitVector(key.latE7(), key.lonE7(), pin, 0);
+    Sphere.unitVector(latE7, lonE7, pin, 0);
     x = pin[0];
     y = pin[1];
     z = pin[2];
     cap = facts.cap();
-    long circle = Box.ofCircle(key.latE7(), key.lonE7(), cap);
+    long circle = Box.ofCircle(latE7, lonE7, cap);
     Bounds area = Where.bounds(facts.where());
     box = area != null && Box.cells(area.box()) < Box.cells(circle) ? area.box() : circle;
 

@@ -30,7 +30,7 @@ final class SearchTree {
   private static final int BOXES_A_LINE = 8;
   private static final long[] NO_BOUNDS = {};
 
-  // By the searches' positions. One that has left keeps its entry for a while, with an empty box.
+  // By the searches' serials. One that has left keeps its entry for a while, with an empty box.
   private long[] boxes = new long[1];
   private AlertSearch[] searches = new AlertSearch[1];
   private int size;
@@ -91,7 +91,7 @@ final class SearchTree {
   private void remove(AlertSearch search, int bits) {
     int quarter = quarterOf(search.box, bits);
     if (quarters == null || quarter < 0) {
-      boxes[Arrays.binarySearch(searches, 0, size, search, AlertSearch.BY_POSITION)] = Box.EMPTY;
+      boxes[Arrays.binarySearch(searches, 0, size, search, AlertSearch.BY_SERIAL)] = Box.EMPTY;
       if (2 * ++gone >= size) {
         compact();
       }

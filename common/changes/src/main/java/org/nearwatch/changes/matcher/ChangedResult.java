@@ -1,6 +1,7 @@
 package org.nearwatch.changes.matcher;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.SubscriptionKey;
@@ -17,6 +18,7 @@ import org.nearwatch.engine.Trail;
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 record ChangedResult(
     SubscriptionKey key,
+    boolean isRevised,
     byte[] owner,
     long[] order,
     int added,
@@ -29,7 +31,7 @@ record ChangedResult(
     for (int rank = 0; rank < order.length; rank++) {
       added |= order[rank] > after ? 1 << rank : 0;
     }
-    return new ChangedResult(key, owner, order, added, 0, null);
+    return new ChangedResult(key, false, owner, order, added, 0, null);
   }
 
   /**
@@ -48,6 +50,7 @@ record ChangedResult(
    */
   static ChangedResult ofMatches(
       SubscriptionKey key,
+      long version,
       long undatedBefore,
       byte[] owner,
       boolean takesExisting,
@@ -73,7 +76,8 @@ record ChangedResult(
               && (match.post() < undatedBefore || (!mayBeFirst && wasWhole.getAsBoolean()));
       movedUp |= (asPosted && !wasLacking) ? 0 : 1 << rank;
     }
-    return new ChangedResult(key, owner, order, added, movedUp & added, matches);
+    return new ChangedResult(
+        key, version != key.position(), owner, order, added, movedUp & added, matches);
   }
 
   long hash() {
@@ -90,6 +94,11 @@ record ChangedResult(
 
   int shard(int rank) {
     return matches == null ? RankedMatch.NO_SHARD : matches.get(rank).shard();
+  }
+
+  /** Of a match's distance, in a result that is revised. */
+  double distance(int rank) {
+    return Objects.requireNonNull(matches).get(rank).rank();
   }
 
   long entered(int rank) {

@@ -27,6 +27,7 @@ record HiddenResult(
         : Optional.of(
             ChangedResult.ofMatches(
                 key,
+                retrospect.version(),
                 undatedBefore,
                 owner,
                 retrospect.after() == 0,

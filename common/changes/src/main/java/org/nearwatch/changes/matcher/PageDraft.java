@@ -141,7 +141,7 @@ final class PageDraft {
       changes++;
       eventBytes += Page.OVERHEAD_BYTES + change.owner().length;
       matches += change.added() == 0 ? 1 : 0;
-      page.result(change.key(), change.owner(), change.order().length);
+      page.result(change.key(), change.owner(), change.order().length, change.isRevised());
       for (int rank = 0; rank < change.order().length; rank++) {
         long post = change.order()[rank];
         page.match(post, change.isAdded(rank), change.hasMovedUp(rank));
@@ -152,6 +152,9 @@ final class PageDraft {
             return false;
           }
           writeRecord(page, record, index, numbers);
+          if (change.isRevised()) {
+            page.rank(change.distance(rank));
+          }
         }
       }
     }

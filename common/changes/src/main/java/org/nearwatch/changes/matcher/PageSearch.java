@@ -282,7 +282,7 @@ final class PageSearch {
   }
 
   private void visit(SubscriptionView view) {
-    if (view.hasSpares()) {
+    if (view.isDated()) {
       // Most are unchanged, if the history is too short to say which.
       if (view.isShort() || view.exactFrom() > question.after() || wasWithheld(view.position())) {
         visitSpared(
@@ -292,7 +292,7 @@ final class PageSearch {
             view.owner(),
             view.takesExisting(),
             view.result(),
-            engine::subscribeOf);
+            view.hasSpares() ? engine::subscribeOf : null);
       }
       return;
     }
@@ -318,7 +318,7 @@ final class PageSearch {
     }
     if (hadSpares) {
       byte[] subscribe = departure.subscribe();
-      boolean takesExisting = SubscribeFacts.of(subscribe, 0).existing();
+      boolean takesExisting = subscribe.length > 0 && SubscribeFacts.existing(subscribe, 0);
       visitSpared(
           key,
           departure.version(),
@@ -326,7 +326,7 @@ final class PageSearch {
           departure.owner(),
           takesExisting,
           DatedResult.ENDED,
-          _ -> subscribe);
+          subscribe.length > 0 ? _ -> subscribe : null);
       return;
     }
     int count = restore(key.position(), 0);
@@ -335,6 +335,7 @@ final class PageSearch {
     }
   }
 
+  /** {@code records} is null if its latest search has no k. */
   private void visitSpared(
       SubscriptionKey key,
       long version,
@@ -342,7 +343,7 @@ final class PageSearch {
       byte[] owner,
       boolean takesExisting,
       DatedResult now,
-      LongFunction<byte[]> records) {
+      @Nullable LongFunction<byte[]> records) {
     long subscribe = key.position();
     if (subscribe > question.at()) {
       return;
@@ -350,7 +351,9 @@ final class PageSearch {
     DatedResult then = now.asOf(question.at(), pasts.getOrDefault(subscribe, List.of()));
     // The engine has only the latest search.
     boolean canAsk = version <= question.at();
-    if (canAsk && ((then.isShort() && recalling != Recalling.NONE) || told.contains(subscribe))) {
+    if (canAsk
+        && records != null
+        && ((then.isShort() && recalling != Recalling.NONE) || told.contains(subscribe))) {
       long from = Math.max(question.owedAfter(), subscribe);
       var retrospect =
           new Retrospect(subscribe, records.apply(subscribe), version, from, question.at(), then);
@@ -368,6 +371,7 @@ final class PageSearch {
         add(
             ChangedResult.ofMatches(
                 key,
+                version,
                 undatedBefore,
                 owner,
                 takesExisting,

@@ -1,5 +1,7 @@
 package org.nearwatch.changes.protocol;
 
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import it.unimi.dsi.fastutil.doubles.DoubleList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -21,6 +23,7 @@ import org.nearwatch.delivery.SharedPost;
  *   key  owner  count  then for each match, nearest first:
  *        how far it is before `at`, and under that a bit if it moved up and one if it is added
  *        if it is added: 0 and its record, or n for the nth record of this page
+ *        and then its rank:8, if the count has REVISED: the key's pin may not be the search's
  * </pre>
  *
  * @param nextHash the first that it does not cover
@@ -43,6 +46,7 @@ public record Page(
   private static final int ADDED = 1;
   private static final int MOVED_UP = 2;
   private static final int FLAG_BITS = 2;
+  private static final int REVISED = 0x40;
 
   /**
    * A result that is exact as of the page's position. Its lists are valid only during the visit.
@@ -51,6 +55,7 @@ public record Page(
    * @param order the posts' positions, nearest first
    * @param added those of them that have entered, in that order
    * @param causes one for each that has
+   * @param ranks likewise, of their distances, if the search has been revised; otherwise empty
    */
   @SuppressWarnings("ArrayRecordComponent") // Handed over once, and never compared.
   public record Change(
@@ -58,7 +63,8 @@ public record Page(
       byte[] owner,
       long[] order,
       List<SharedPost> added,
-      List<Cause> causes) {}
+      List<Cause> causes,
+      DoubleList ranks) {}
 
   public static Page read(PageQuestion question, boolean cold, WireReader in) {
     long nextHash = in.i64();
@@ -85,10 +91,13 @@ public record Page(
     List<SharedPost> posts = new ArrayList<>();
     List<SharedPost> added = new ArrayList<>();
     List<Cause> causes = new ArrayList<>();
+    DoubleList ranks = new DoubleArrayList();
     while (in.hasMore()) {
       SubscriptionKey key = SubscriptionKey.read(in);
       byte[] owner = in.bytes();
-      long[] order = new long[in.count(1)];
+      int head = in.u8();
+      long[] order = new long[head & ~REVISED];
+      ranks.clear();
       added.clear();
       causes.clear();
       for (int i = 0; i < order.length; i++) {
@@ -98,9 +107,12 @@ public record Page(
           added.add(readPost(in, order[i], posts));
           causes.add(
               (match & MOVED_UP) != 0 ? Cause.MOVED_UP : causeOfPosting(added.getLast(), key));
+          if ((head & REVISED) != 0) {
+            ranks.add(in.f64());
+          }
         }
       }
-      visitor.accept(new Change(key, owner, order, added, causes));
+      visitor.accept(new Change(key, owner, order, added, causes, ranks));
     }
   }
 
@@ -142,9 +154,14 @@ public record Page(
       waits.write(out);
     }
 
-    public void result(SubscriptionKey key, byte[] owner, int matches) {
+    public void result(SubscriptionKey key, byte[] owner, int matches, boolean isRevised) {
       key.write(out);
-      out.bytes(owner).varint(matches);
+      out.bytes(owner).u8(matches | (isRevised ? REVISED : 0));
+    }
+
+    /** Follows each record and repeat of a result that is revised. */
+    public void rank(double rank) {
+      out.f64(rank);
     }
 
     /** One that is added must be followed by its record, or repeat one. */

@@ -32,7 +32,7 @@ public final class Mismatches {
     }
     Where.failedBy(facts.where(), post)
         .forEach(name -> failed.add(name == null ? "area" : "where." + name));
-    if (rank(key, post) > facts.cap()) {
+    if (rank(subscribe, post) > facts.cap()) {
       failed.add("within_m");
     }
     if (!facts.existing() && PostFacts.since(post, 0, postPosition) < key.position()) {
@@ -42,8 +42,12 @@ public final class Mismatches {
   }
 
   /** Of the post's distance from the search's pin. */
-  public static double rank(SubscriptionKey key, byte[] post) {
-    return Sphere.rank(key.latE7(), key.lonE7(), Records.latE7(post, 0), Records.lonE7(post, 0));
+  public static double rank(byte[] subscribe, byte[] post) {
+    return Sphere.rank(
+        Records.latE7(subscribe, 0),
+        Records.lonE7(subscribe, 0),
+        Records.latE7(post, 0),
+        Records.lonE7(post, 0));
   }
 
   private static boolean isMentioned(String spelling, SplitWords words) {

@@ -185,7 +185,7 @@ public final class RecordBatch {
     return hasRemoves;
   }
 
-  /** Whether it has a subscribe with spares. */
+  /** Whether it has a subscribe with spares, or a revision. */
   public boolean hasSpares() {
     return hasSpares;
   }
@@ -266,7 +266,9 @@ public final class RecordBatch {
     positionsRise &= i == 0 || position > positions[i - 1];
     kinds[i] = Records.kind(data, at);
     hasRemoves |= kinds[i] == Records.REMOVE;
-    hasSpares |= kinds[i] == Records.SUBSCRIBE && SubscribeFacts.spares(data, at) > 0;
+    hasSpares |=
+        kinds[i] == Records.REVISE
+            || (kinds[i] == Records.SUBSCRIBE && SubscribeFacts.spares(data, at) > 0);
     kept[i] = false;
     shards[i] = 0;
     tests[i] = 0;
@@ -374,10 +376,13 @@ public final class RecordBatch {
 
   private void locate() {
     for (; located < size; located++) {
-      if (isPostOrRemove(located)
-          || kinds[located] == Records.SUBSCRIBE
-          || kinds[located] == Records.REVISE) {
+      if (isPostOrRemove(located) || kinds[located] == Records.SUBSCRIBE) {
         Sphere.unitVector(latE7(located), lonE7(located), vectors, 3 * located);
+      } else if (kinds[located] == Records.REVISE) {
+        byte[] data = arrays[located];
+        int search = Revision.searchAt(data, offsets[located]);
+        Sphere.unitVector(
+            Records.latE7(data, search), Records.lonE7(data, search), vectors, 3 * located);
       }
     }
   }

@@ -1,35 +1,76 @@
 package org.nearwatch.core.record;
 
 import java.util.Arrays;
+import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.WireWriter;
 
 /**
  * The record that puts another search in the place of a subscription's, from {@link
- * Records#SEARCH_LEVEL} and only with a store. The subscription keeps its key. Its <em>version</em>
- * is the position of its last revision, or else its own.
+ * Records#SEARCH_LEVEL} and only with a store. The subscription keeps its key, and so its group and
+ * its shard, even if its pin moves. Its <em>version</em> is the position of its last revision, or
+ * else its own.
  *
  * <pre>
- *   as an unsubscribe, then:  basis:8  a whole subscribe, which has the same pin and has spares
+ *   as an unsubscribe, then:  whether a user sent it:1  alerts after:8  a whole subscribe
  * </pre>
  *
- * <p>A revision with a basis is void unless that is the subscription's version. So one that was
- * worked out from an earlier version cannot undo a later one, and may be written twice.
+ * <p>It is worked out from the version before it, so it goes to the log inside an edit, which is
+ * stored only if the subscription has neither changed nor ended since.
  */
 public final class Revision {
-  /** The basis of one that takes the place of any version. */
-  public static final long ANY_BASIS = 0;
-
-  private static final int BASIS = Records.UNSUBSCRIBE_LENGTH;
-  private static final int SEARCH = BASIS + Long.BYTES;
+  private static final int IS_SENT = Records.UNSUBSCRIBE_LENGTH;
+  private static final int ALERTS_AFTER = IS_SENT + 1;
+  private static final int SEARCH = ALERTS_AFTER + Long.BYTES;
 
   private Revision() {}
 
-  public static byte[] of(SubscriptionKey key, long basis, byte[] subscribe) {
+  /** A user's, as if the subscription had never alerted. */
+  public static byte[] of(SubscriptionKey key, byte[] subscribe) {
+    return of(key, /* isSent= */ true, 0, subscribe);
+  }
+
+  /** A user's, which follows a version: a subscribe or a revision at a position. */
+  public static byte[] following(long version, byte[] record, byte[] subscribe) {
+    return following(version, record, /* isSent= */ true, subscribe);
+  }
+
+  /** The same for one that only brings today's spellings. */
+  public static byte[] respelling(long version, byte[] record, byte[] subscribe) {
+    return following(version, record, /* isSent= */ false, subscribe);
+  }
+
+  private static byte[] following(long version, byte[] record, boolean isSent, byte[] subscribe) {
+    long after = alerts(record) ? alertsAfter(version, record) : 0;
+    return of(Records.key(record, 0, version), isSent, after, subscribe);
+  }
+
+  private static byte[] of(SubscriptionKey key, boolean isSent, long after, byte[] subscribe) {
     WireWriter out = new WireWriter(SEARCH + subscribe.length);
-    out.raw(Records.unsubscribe(key), 0, BASIS).i64(basis).raw(subscribe, 0, subscribe.length);
-    out.array()[0] = Records.REVISE;
+    out.raw(Records.unsubscribe(key), 0, IS_SENT).bool(isSent).i64(after);
+    out.raw(subscribe, 0, subscribe.length).array()[0] = Records.REVISE;
     return out.array();
+  }
+
+  /** Whether a record is a revision that a user sent. */
+  public static boolean isSent(byte[] data, int at) {
+    return data[at] == Records.REVISE && data[at + IS_SENT] != 0;
+  }
+
+  /** Whether a record is a subscribe or a revision. */
+  public static boolean hasSearch(byte[] record) {
+    return Records.kind(record, searchAt(record, 0)) == Records.SUBSCRIBE;
+  }
+
+  /** Whether a subscribe or a revision alerts. */
+  public static boolean alerts(byte[] record) {
+    return SubscribeFacts.alerts(record, searchAt(record, 0));
+  }
+
+  /** For a version that alerts: the position since which its subscription has, with no pause. */
+  public static long alertsAfter(long version, byte[] record) {
+    long after = record[0] == Records.REVISE ? Bytes.getLong(record, ALERTS_AFTER) : 0;
+    return after == 0 ? version : after;
   }
 
   /** Where a revision has its subscribe. For any other record it is that record's own offset. */
@@ -42,23 +83,13 @@ public final class Revision {
     return record[0] == Records.REVISE ? Arrays.copyOfRange(record, SEARCH, record.length) : record;
   }
 
-  /**
-   * Whether the revision at a position takes the place of a version. A rebuild may begin with a
-   * version that the feed has yet to bring. That one then counts again, and earlier ones do not.
-   */
-  public static boolean replaces(byte[] data, int at, long position, long version) {
-    long basis = Bytes.getLong(data, at + BASIS);
-    return position == version || (position > version && (basis == ANY_BASIS || basis == version));
-  }
-
   static boolean isSound(byte[] data, int at, int length) {
     if (length <= SEARCH || Records.kind(data, at + SEARCH) != Records.SUBSCRIBE) {
       return false;
     }
     int search = at + SEARCH;
     Records.check(data, search, length - SEARCH);
-    return Records.latE7(data, search) == Records.latE7(data, at)
-        && Records.lonE7(data, search) == Records.lonE7(data, at)
-        && SubscribeFacts.spares(data, search) > 0;
+    return SubscribeFacts.needsStore(data, search)
+        && Sphere.isPlace(Records.latE7(data, at), Records.lonE7(data, at));
   }
 }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * A subscription's words, as <em>runs</em> of spellings that can grow. The first run spells its
@@ -47,6 +48,14 @@ public final class SpelledWords {
       gained |= words.add(run, runs.get(run));
     }
     return gained ? Optional.of(SubscribeFacts.withWords(subscribe, words)) : Optional.empty();
+  }
+
+  /** Whether a subscribe has every spelling of these runs. */
+  public static boolean hasAll(byte[] subscribe, List<byte[]> runs) {
+    List<List<String>> held = of(subscribe).runs;
+    return IntStream.range(0, runs.size())
+        .allMatch(
+            run -> runs.get(run).length == 0 || held.get(run).containsAll(fields(runs.get(run))));
   }
 
   /** Adds the spellings that a run lacks, as far as they fit, and says whether there were any. */

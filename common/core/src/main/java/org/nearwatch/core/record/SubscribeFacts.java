@@ -93,13 +93,34 @@ public record SubscribeFacts(
         tags(subscribe, 0));
   }
 
+  /** A subscribe with another owner and body. */
+  public static byte[] owned(byte[] subscribe, byte[] owner, byte[] body) {
+    SubscribeFacts old = of(subscribe, 0);
+    return Records.subscribe(
+        Records.latE7(subscribe, 0),
+        Records.lonE7(subscribe, 0),
+        Records.k(subscribe, 0),
+        wordsOf(subscribe),
+        new SubscribeFacts(
+            old.spares, old.existing, old.cap, old.keywords, old.all, owner, old.where, old.tags),
+        body);
+  }
+
+  private static byte[] wordsOf(byte[] subscribe) {
+    return Arrays.copyOfRange(
+        subscribe, Records.wordsFrom(subscribe, 0), Records.wordsTo(subscribe, 0));
+  }
+
   /** A subscribe with another expiry. */
   public static byte[] expiring(byte[] subscribe, long millis) {
     SubscribeFacts old = of(subscribe, 0);
-    byte[] words =
-        Arrays.copyOfRange(
-            subscribe, Records.wordsFrom(subscribe, 0), Records.wordsTo(subscribe, 0));
-    return with(subscribe, words, old.keywords, old.all, old.spares, old.tags.expiring(millis));
+    return with(
+        subscribe,
+        wordsOf(subscribe),
+        old.keywords,
+        old.all,
+        old.spares,
+        old.tags.expiring(millis));
   }
 
   private static byte[] with(

@@ -16,6 +16,7 @@ import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.LinkHandler;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.io.Redial;
+import org.nearwatch.core.record.Edition;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
@@ -244,8 +245,10 @@ final class MatcherLink implements LinkHandler {
       Records.check(Records.SUBSCRIBE, subscribe, 0, subscribe.length);
     }
     int head = in.u8();
-    int count = head & ~DeliveryProtocol.DATED;
+    int count = head & ~(DeliveryProtocol.DATED | DeliveryProtocol.REVISED);
     long changedAt = head == count ? 0 : at.position() - in.varlong();
+    Edition edition =
+        (head & DeliveryProtocol.REVISED) == 0 ? null : Edition.read(in, at.position());
     long[] order = new long[count];
     for (int rank = 0; rank < count; rank++) {
       order[rank] = at.position() - in.varlong();
@@ -255,6 +258,7 @@ final class MatcherLink implements LinkHandler {
         head == count
             ? Whole.result(at.tick(), order, bodies)
             : Whole.dated(at.tick(), changedAt, order, bodies);
+    version.edition = edition;
     tally.changes++;
     if (!ofRead) {
       arrivals.add(id, at, version);

@@ -180,7 +180,11 @@ final class WatchState extends Interest {
       return shown == null ? gain.newRanks(tally.blankOrders) : shown;
     }
     Whole whole = (Whole) version;
-    if (owner.isDelta() && whole.isDated && last != null) {
+    if (last != null && whole.edition != null && whole.edition.version() > lastKnown) {
+      // What the reader holds is of another search, and its distances may be from another pin.
+      whole.addPostsSince(Whole.NO_POSTS, owner.isCompact(), matches);
+      last = null;
+    } else if (owner.isDelta() && whole.isDated && last != null) {
       whole.addPostsSince(last, owner.isCompact(), matches);
     } else {
       // A dated version that is the first on its stream has just the bodies that are news.

@@ -454,6 +454,9 @@ public final class WatchStream {
     if (ending == null) {
       unflushed++;
       sink.changedAt(due.from);
+      if (due instanceof Whole whole && whole.edition != null) {
+        sink.revised(watch.index, whole.edition);
+      }
       sink.result(watch.index, position, order, matches);
     } else {
       watch.close();

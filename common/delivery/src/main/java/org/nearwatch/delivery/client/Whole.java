@@ -3,12 +3,13 @@ package org.nearwatch.delivery.client;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.record.Edition;
 import org.nearwatch.delivery.EventSink.Ending;
 import org.nearwatch.delivery.SharedPost;
 
 /** A version that has its result's whole order, or that is the subscription's end. */
 final class Whole extends Version {
-  private static final long[] NO_POSTS = {};
+  static final long[] NO_POSTS = {};
 
   /** The positions of the result's posts, nearest first. */
   final long[] order;
@@ -20,6 +21,9 @@ final class Whole extends Version {
 
   /** Posts can leave it and come back, so their positions do not say which of them are news. */
   final boolean isDated;
+
+  /** Null unless its subscription has been revised. */
+  @Nullable Edition edition;
 
   private Whole(
       long[] order,

@@ -14,7 +14,9 @@ import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.record.Edition;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Revision;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.delivery.Bodies;
 import org.nearwatch.delivery.DeliveryProtocol;
@@ -82,6 +84,7 @@ final class FrameWriter {
   private int count;
   private boolean isDated;
   private long lostAt;
+  private @Nullable Edition edition;
 
   FrameWriter(
       Loop loop,
@@ -121,7 +124,7 @@ final class FrameWriter {
   Long2ObjectMap<byte[]> stillNeeded(Request request, Long2ObjectFunction<byte[]> fetched) {
     Long2ObjectMap<byte[]> needed = new Long2ObjectArrayMap<>();
     for (int rank = 0; rank <= count; rank++) {
-      long position = rank < count ? order[rank] : request.subscription;
+      long position = rank < count ? order[rank] : version(request);
       byte[] record = fetched.get(position);
       if (record != null) {
         needed.put(position, record);
@@ -165,7 +168,7 @@ final class FrameWriter {
       if (recall == null) {
         return Outcome.DORMANT;
       } else if (recall.result != null) {
-        load(recall.result);
+        load(recall.result, recall.edition);
         return writeLoaded(request, recall.tick, recall.position, recall.position, fetched);
       }
       // The store cannot tell its past, so the read wakes the result as a watch would.
@@ -195,7 +198,7 @@ final class FrameWriter {
     if (recall.result == null) {
       return Outcome.SHORT;
     }
-    load(recall.result);
+    load(recall.result, recall.edition);
     if (!write(watch, recall.tick, recall.position, recall.position, fetched)) {
       return Outcome.COLD;
     }
@@ -209,7 +212,8 @@ final class FrameWriter {
 
   private void load(SubscriptionView view) {
     count = view.result(order);
-    isDated = view.hasSpares();
+    isDated = view.isDated();
+    edition = view.edition();
     lostAt = view.lostAt();
     for (int rank = 0; isDated && rank < count; rank++) {
       stamps[rank] = view.entered(rank);
@@ -217,7 +221,13 @@ final class FrameWriter {
     }
   }
 
-  private void load(DatedResult result) {
+  /** The position of the record that has the search of the result that was last loaded. */
+  private long version(Request request) {
+    return edition == null ? request.subscription : edition.version();
+  }
+
+  private void load(DatedResult result, @Nullable Edition then) {
+    edition = then;
     count = result.matches().size();
     isDated = true;
     lostAt = result.lostAt();
@@ -246,7 +256,7 @@ final class FrameWriter {
     missingShards.clear();
     metOverdue = false;
     byte[] subscribe =
-        request.isRead ? find(request, request.subscription, RankedMatch.NO_SHARD, fetched) : null;
+        request.isRead ? find(request, version(request), RankedMatch.NO_SHARD, fetched) : null;
     int mask = request.neededBodies(order, entered, count, lostAt);
     for (int rank = 0; rank < count; rank++) {
       if ((mask & 1 << rank) != 0) {
@@ -268,9 +278,12 @@ final class FrameWriter {
             : onlyGained ? DeliveryProtocol.GAINED : DeliveryProtocol.RESULT);
     out.varint(request.id);
     if (subscribe != null) {
-      out.bytes(subscribe);
+      out.bytes(Revision.searchOf(subscribe));
     }
-    if (isDated) {
+    if (edition != null) {
+      out.u8(count | DeliveryProtocol.DATED | DeliveryProtocol.REVISED);
+      edition.write(out.varint(cutPosition - changedAt), cutPosition);
+    } else if (isDated) {
       out.u8(count | DeliveryProtocol.DATED).varint(cutPosition - changedAt);
     } else {
       out.u8(count);

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.record.Edition;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.delivery.DeliveryProtocol;
 import org.nearwatch.delivery.Hindsight;
@@ -36,13 +37,15 @@ final class Recalls {
   static final class Recall {
     final long tick;
     final long position;
+    final @Nullable Edition edition;
 
     /** Null until it has come. */
     @Nullable DatedResult result;
 
-    private Recall(ServedCopy copy) {
-      tick = copy.tick;
-      position = copy.position;
+    private Recall(Request request) {
+      tick = request.copy.tick;
+      position = request.copy.position;
+      edition = Objects.requireNonNull(request.copy.engine.view(request.subscription)).edition();
     }
   }
 
@@ -121,8 +124,7 @@ final class Recalls {
    */
   static boolean lacksDates(Request watch, SubscriptionView view) {
     return watch.has(DeliveryProtocol.UNSEEN)
-        && !view.isShort()
-        && view.lostAt() > Math.max(watch.known, watch.datedThrough)
+        && view.hasSpares() && !view.isShort() && view.lostAt() > Math.max(watch.known, watch.datedThrough)
         && mayHaveWaited(view, watch.known);
   }
 
@@ -134,7 +136,7 @@ final class Recalls {
   }
 
   private Recall begin(Request watch) {
-    Recall recall = new Recall(watch.copy);
+    Recall recall = new Recall(watch);
     waiting.computeIfAbsent(watch, _ -> new ArrayDeque<>(1)).add(recall);
     return recall;
   }
@@ -180,7 +182,7 @@ final class Recalls {
     if (!hindsight.forReads().isPrompt()) {
       return false;
     }
-    Recall recall = new Recall(read.copy);
+    Recall recall = new Recall(read);
     SubscriptionView view = Objects.requireNonNull(read.copy.engine.view(read.subscription));
     hindsight
         .forReads()

@@ -2,6 +2,7 @@ package org.nearwatch.placement.meter;
 
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Revision;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.engine.Picks;
@@ -96,14 +97,12 @@ final class GroupMeter {
   }
 
   private void countChange(byte[] data, int at) {
-    if (Records.kind(data, at) != Records.SUBSCRIBE
-        && Records.kind(data, at) != Records.UNSUBSCRIBE) {
+    int search = Revision.searchAt(data, at);
+    boolean arrives = Records.kind(data, search) == Records.SUBSCRIBE;
+    if (!arrives && Records.kind(data, at) != Records.UNSUBSCRIBE) {
       return;
     }
-    int slots =
-        Records.kind(data, at) == Records.SUBSCRIBE
-            ? Records.k(data, at) + SubscribeFacts.spares(data, at)
-            : 0;
+    int slots = arrives ? Records.k(data, search) + SubscribeFacts.spares(data, search) : 0;
     if (Records.key(data, at, 0).lane() == 0) {
       homeSlots += slots;
     } else {

@@ -69,7 +69,7 @@ final class GroupSample {
     SubscriptionKey key = view.key();
     double bound = view.bound();
     double[] at = new double[3];
-    Sphere.unitVector(key.latE7(), key.lonE7(), at, 0);
+    Sphere.unitVector(view.latE7(), view.lonE7(), at, 0);
     IntArrayList words = new IntArrayList(view.termCount());
     int hits = 0;
     for (int t = 0; t < view.termCount(); t++) {
@@ -86,7 +86,7 @@ final class GroupSample {
         }
       }
     }
-    long box = words.isEmpty() ? Box.EMPTY : Box.ofCircle(key.latE7(), key.lonE7(), bound);
+    long box = words.isEmpty() ? Box.EMPTY : Box.ofCircle(view.latE7(), view.lonE7(), bound);
     subscriptions.add(new Subscription(key, view.places(), box, words.toIntArray(), hits));
   }
 

@@ -27,8 +27,8 @@ final class EarlyRefusal implements Consumer<Op> {
 
   @Override
   public void accept(Op op) {
-    if ((op.addsPost() || op == Op.SUBSCRIBE) && seen.add(op)) {
-      Problem problem = reasons.refusal(op == Op.SUBSCRIBE);
+    if ((op.addsPost() || op.hasSearch()) && seen.add(op)) {
+      Problem problem = reasons.refusal(op.hasSearch());
       if (problem != null) {
         throw problem;
       }

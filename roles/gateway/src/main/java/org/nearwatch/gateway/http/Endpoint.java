@@ -18,9 +18,10 @@ enum Endpoint {
   SUBSCRIBE("POST /v1/subscriptions", Right.SUBSCRIBE),
   LIST("GET /v1/subscriptions?owner&limit&cursor", Right.LIST),
   UNSUBSCRIBE("DELETE /v1/subscriptions/{id}", Right.SUBSCRIBE),
+  RESUBSCRIBE("PUT /v1/subscriptions/{id}", Right.SUBSCRIBE),
   BATCH("POST /v1/batch", Right.POST, Right.SUBSCRIBE),
   SOURCE("GET /v1/sources/{name}", Right.POST),
-  CLAIM("POST /v1/sources/{name}/claim", Right.POST),
+  CLAIM("POST /v1/sources/{name}/claim", Right.POST, Right.SUBSCRIBE),
   RESULT("GET /v1/subscriptions/{id}?min_position&run&token", Right.SUBSCRIBE, READ),
   EVENTS(
       "GET /v1/subscriptions/{id}/events?min_position&lastEventId&run&progress_ms&token",
@@ -76,7 +77,7 @@ enum Endpoint {
   /** A body of a {@code GET} is only ignored, since that can neither lose nor store anything. */
   boolean refusesBody() {
     return switch (this) {
-      case POST, PUT_POST, SUBSCRIBE, BATCH, CLAIM, WATCH, SHARED_TOKEN -> false;
+      case POST, PUT_POST, SUBSCRIBE, RESUBSCRIBE, BATCH, CLAIM, WATCH, SHARED_TOKEN -> false;
       default -> !method.equals("GET");
     };
   }
@@ -84,7 +85,7 @@ enum Endpoint {
   /** Whether a client may come back with a position from its answer. */
   boolean givesPositions() {
     return switch (this) {
-      case POST, PUT_POST, WITHDRAW, SUBSCRIBE, UNSUBSCRIBE, BATCH -> true;
+      case POST, PUT_POST, WITHDRAW, SUBSCRIBE, RESUBSCRIBE, UNSUBSCRIBE, BATCH -> true;
       case SOURCE, CLAIM, LIVE_POST, RESULT, EVENTS, WATCH, CHANGES, ALERTS, FEED -> true;
       case SHARED_EVENTS, EXPLAIN -> true;
       default -> false;

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.record.Edition;
 import org.nearwatch.delivery.EventSink;
 import org.nearwatch.delivery.SharedPost;
 import org.nearwatch.delivery.client.WatchStream;
@@ -122,6 +123,11 @@ final class EventStream implements EventSink {
     if (firstPosition == 0) {
       firstPosition = position;
     }
+  }
+
+  @Override
+  public void revised(int index, Edition edition) {
+    events().revised(index, edition);
   }
 
   @Override

@@ -3,30 +3,23 @@ package org.nearwatch.gateway.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
-import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.Mismatches;
-import org.nearwatch.core.record.Records;
-import org.nearwatch.core.record.SpelledWords;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.delivery.ReadOutcome;
 import org.nearwatch.delivery.SharedPost;
 import org.nearwatch.gateway.GatewayNode;
 import org.nearwatch.gateway.Problem;
 import org.nearwatch.gateway.json.JsonOut;
-import org.nearwatch.gateway.json.Resplitter;
 import org.nearwatch.gateway.json.WriteParser;
 import org.nearwatch.storage.Stored;
 
 /**
  * Says why a post is or is not in a result, on the node's loop. It looks the post up before and
  * after it reads the result. If both find the same, that was live as of the result's position.
- *
- * <p>A read gives the first subscribe, and not its revision. So this spells it as a matcher does
- * after an upgrade.
  */
 final class ExplainCall {
   private static final int TRIES = 3;
@@ -37,9 +30,6 @@ final class ExplainCall {
   private final SubscriptionKey key;
   private final String postId;
   private final byte[] storedId;
-
-  /** Whether every search had today's spellings before the result was read. */
-  private boolean wasRespelled;
 
   ExplainCall(GatewayNode node, Exchange exchange, String id, SubscriptionKey key, String postId) {
     this.node = node;
@@ -59,7 +49,7 @@ final class ExplainCall {
   }
 
   private void read(@Nullable Stored before, int triesLeft) {
-    wasRespelled = isFinalized() && !node.isRespelling();
+
     node.read(
         key,
         GatewayNode.NEWEST,
@@ -77,7 +67,7 @@ final class ExplainCall {
     if (after == null) {
       exchange.fail(ReadCalls.notLive(postId));
     } else if (before != null && before.position() == after.position()) {
-      answer(found, after);
+      exchange.answer(200, Exchange.JSON, render(found, after));
     } else if (triesLeft > 0) {
       read(after, triesLeft);
     } else {
@@ -85,39 +75,13 @@ final class ExplainCall {
     }
   }
 
-  private boolean isFinalized() {
-    return node.keeping().level() >= Records.SEARCH_LEVEL;
-  }
-
-  private void answer(ReadOutcome.Found found, Stored post) {
-    byte[] first = found.subscribe();
-    byte[] latest;
-    try {
-      latest =
-          isFinalized()
-              ? SpelledWords.grown(first, new Resplitter().runsOf(first)).orElse(first)
-              : first;
-    } catch (IOException e) {
-      exchange.fail(new Problem(500, "the subscription's keywords cannot be read"));
-      return;
-    }
-    List<String> failed = failedBy(latest, post);
-    if (wasRespelled || failed.equals(failedBy(first, post))) {
-      exchange.answer(200, Exchange.JSON, render(found, post, failed));
-    } else {
-      exchange.fail(Problem.unavailable("this search is being given this release's spellings"));
-    }
-  }
-
-  private List<String> failedBy(byte[] subscribe, Stored post) {
-    return Mismatches.of(key, subscribe, post.position(), post.record());
-  }
-
-  private byte[] render(ReadOutcome.Found found, Stored post, List<String> failed) {
+  private byte[] render(ReadOutcome.Found found, Stored post) {
+    List<String> failed = Mismatches.of(key, found.subscribe(), post.position(), post.record());
     JsonOut out = new JsonOut().raw("{\"id\":\"").raw(id).raw("\",\"position\":");
     out.number(found.position()).raw(",\"matches\":" + failed.isEmpty() + ",\"failed\":[");
     out.raw(failed.stream().map(name -> '"' + name + '"').collect(joining(",")).getBytes(UTF_8));
-    out.raw("],\"distance_m\":").tenths(Sphere.meters(Mismatches.rank(key, post.record())));
+    out.raw("],\"distance_m\":")
+        .tenths(Sphere.meters(Mismatches.rank(found.subscribe(), post.record())));
     if (failed.isEmpty()) {
       int rank =
           found.matches().stream().map(SharedPost::position).toList().indexOf(post.position());

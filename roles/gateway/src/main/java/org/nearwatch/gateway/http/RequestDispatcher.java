@@ -169,7 +169,8 @@ final class RequestDispatcher {
       Exchange exchange, Endpoint endpoint, Caller caller, String variable, Query query) {
     switch (endpoint) {
       case POST -> writes.single(exchange, Op.POST);
-      case PUT_POST -> writes.put(exchange, variable);
+      case PUT_POST -> writes.put(exchange, Op.PUT, variable);
+      case RESUBSCRIBE -> writes.put(exchange, Op.RESUBSCRIBE, variable);
       case WITHDRAW -> writes.withdraw(exchange, variable, query.text("key"));
       case LIVE_POST -> reads.post(exchange, requireNonNullElse(query.text("id"), variable), query);
       case SUBSCRIBE -> writes.single(exchange, Op.SUBSCRIBE);

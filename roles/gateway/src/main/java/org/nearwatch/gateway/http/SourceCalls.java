@@ -1,5 +1,6 @@
 package org.nearwatch.gateway.http;
 
+import java.util.List;
 import java.util.function.ObjLongConsumer;
 import org.nearwatch.core.cluster.Clocks;
 import org.nearwatch.feed.Outcome;
@@ -8,6 +9,7 @@ import org.nearwatch.feed.SourceClaim;
 import org.nearwatch.feed.SourceId;
 import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.ClaimSender;
+import org.nearwatch.gateway.access.Right;
 import org.nearwatch.gateway.json.Answers;
 import org.nearwatch.gateway.json.Limits;
 import org.nearwatch.gateway.json.Op;
@@ -15,6 +17,9 @@ import org.nearwatch.gateway.json.SourceJson;
 
 /** Claims a source, or tells its epoch. */
 final class SourceCalls {
+  /** A client draws such a source for itself, and fences a resubscribe that it gives up. */
+  private static final String OF_A_CLIENT = "client:";
+
   private final ClaimSender claims;
 
   SourceCalls(ClaimSender claims) {
@@ -22,6 +27,9 @@ final class SourceCalls {
   }
 
   void claim(Exchange exchange, String name) {
+    if (!name.startsWith(OF_A_CLIENT)) {
+      exchange.require(List.of(Right.POST));
+    }
     SourceId source = SourceJson.source(name);
     ObjLongConsumer<Outcome> answer =
         (outcome, end) -> {

@@ -56,8 +56,8 @@ final class WriteCalls {
     single(exchange, op, body -> desks.get().parser().parse(op, body.array(), 0, body.size()));
   }
 
-  void put(Exchange exchange, String id) {
-    single(exchange, Op.PUT, body -> desks.get().parser().parsePut(id, body.array(), body.size()));
+  void put(Exchange exchange, Op op, String id) {
+    single(exchange, op, body -> desks.get().parser().parsePut(op, id, body.array(), body.size()));
   }
 
   void withdraw(Exchange exchange, String id, @Nullable String key) {

@@ -27,6 +27,12 @@ public final class Answers {
   /** Why a write is not in the feed, given in words what a retry of it is known by. */
   public static Problem failure(Outcome outcome, String name) {
     return switch (outcome.status()) {
+      case ENDED -> ended();
+      case OTHER_OWNER ->
+          new Problem(
+              409,
+              "owner must be the one that the subscription was made with, or be left out; nothing"
+                  + " was stored");
       case STORED, DUPLICATE -> throw new IllegalArgumentException("no failure: " + outcome);
       case CONFLICT ->
           new Problem(
@@ -51,6 +57,11 @@ public final class Answers {
               "the log did not answer in time, so the write may or may not be stored; a retry is"
                   + " safe with the same id or key");
     };
+  }
+
+  static Problem ended() {
+    return new Problem(
+        410, "the subscription has ended, and cannot be changed; nothing was stored");
   }
 
   private static Problem withheld(long position) {

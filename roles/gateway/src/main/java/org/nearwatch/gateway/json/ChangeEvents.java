@@ -50,8 +50,12 @@ public final class ChangeEvents {
           Sphere.unitVector(change.key().latE7(), change.key().lonE7(), pin, 0);
           out.raw("],\"added\":[");
           for (int i = 0; i < change.added().size(); i++) {
-            results.openMatch(
-                i == 0 ? out : out.raw(','), change.added().get(i), pin, 0, /* inStream= */ true);
+            out.raw(i == 0 ? "" : ",");
+            if (change.ranks().isEmpty()) {
+              results.openMatch(out, change.added().get(i), pin, 0, /* inStream= */ true);
+            } else {
+              results.openMatch(out, change.added().get(i), change.ranks().getDouble(i));
+            }
             out.raw(CLOSINGS[change.causes().get(i).ordinal()]);
           }
           out.raw(']');

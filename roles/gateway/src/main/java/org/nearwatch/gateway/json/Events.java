@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.geo.Sphere;
+import org.nearwatch.core.record.Edition;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.delivery.EventSink;
 import org.nearwatch.delivery.SharedPost;
@@ -64,6 +65,11 @@ public final class Events {
   /** Loads a subscription's place into the processor's cache. The value means nothing. */
   public long touch(int index) {
     return Double.doubleToRawLongBits(pins[3 * index] + pins[3 * index + 2]);
+  }
+
+  /** Its results are seen from this pin from now on. */
+  public void revised(int index, Edition edition) {
+    Sphere.unitVector(edition.latE7(), edition.lonE7(), pins, 3 * index);
   }
 
   public void result(

@@ -10,6 +10,7 @@ import java.util.SortedMap;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.geo.Area;
 import org.nearwatch.core.geo.Sphere;
@@ -21,6 +22,7 @@ import org.nearwatch.core.record.Tags;
 import org.nearwatch.core.record.Terms;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.gateway.Problem;
+import org.nearwatch.words.Language;
 
 /** Reads a subscribe's optional fields. Reusable, and confined to one thread. */
 final class FilterFields {
@@ -73,6 +75,10 @@ final class FilterFields {
     return tags.has(Tags.Tag.PAUSED);
   }
 
+  boolean hasLanguage() {
+    return given.containsKey("language");
+  }
+
   /** Whether they ask enough of a post for a search with no keywords. */
   boolean narrow() {
     return all.spellingCount() > 0
@@ -83,8 +89,8 @@ final class FilterFields {
 
   /** Something that they ask of a post which needs {@link Records#SEARCH_LEVEL}, or null. */
   @Nullable String fuller() {
-    if (area != null) {
-      return "area";
+    if (area != null || hasLanguage()) {
+      return hasLanguage() ? "language" : "area";
     } else if (hasAlternatives) {
       return "a list within all";
     }
@@ -107,6 +113,7 @@ final class FilterFields {
           case "owner" -> owner(value);
           case "alert" -> alert(value);
           case "paused" -> paused(value);
+          case "language" -> language(value);
           default -> throw new IllegalStateException("no rule reads the field " + field);
         };
     given.put(field, json);
@@ -159,6 +166,17 @@ final class FilterFields {
   private String paused(ObjectReader value) throws IOException {
     tags = value.bool() ? tags.with(Tags.Tag.PAUSED, new byte[0]) : tags;
     return String.valueOf(isPaused());
+  }
+
+  private static String language(ObjectReader value) throws IOException {
+    if (value.parser.currentToken() != JsonToken.VALUE_STRING
+        || Language.of(value.parser.getText()).isEmpty()) {
+      throw value.broken(
+          Stream.of(Language.values())
+              .map(Language::code)
+              .collect(Collectors.joining(", ", "one of ", "")));
+    }
+    return quoted(value);
   }
 
   private String area(ObjectReader value) throws IOException {

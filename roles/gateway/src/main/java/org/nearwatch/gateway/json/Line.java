@@ -13,7 +13,7 @@ public sealed interface Line {
   /**
    * Ready for the log.
    *
-   * @param id a post's, or the one to unsubscribe; empty for a subscribe
+   * @param id a post's, or that of the subscription to change or end; empty for a subscribe
    * @param key empty if it has none
    */
   record Good(Op op, String id, String key, Write write) implements Line {

@@ -10,26 +10,11 @@ public enum Op {
   POST("id", "lat", "lon", "text", "keywords", "data", "attributes", "expires_at"),
   PUT("id", "key", "lat", "lon", "text", "keywords", "data", "attributes", "expires_at"),
   WITHDRAW("id", "key"),
-  SUBSCRIBE(
-      "key",
-      "lat",
-      "lon",
-      "keywords",
-      "k",
-      "within_m",
-      "area",
-      "where",
-      "all",
-      "none",
-      "existing",
-      "owner",
-      "alert",
-      "paused",
-      "expires_at",
-      "data"),
+  SUBSCRIBE(searchFields("key")),
+  RESUBSCRIBE(searchFields("id", "key")),
   UNSUBSCRIBE("id");
 
-  static final String NAMES = "post, put, withdraw, check, subscribe or unsubscribe";
+  static final String NAMES = "post, put, withdraw, check, subscribe, resubscribe or unsubscribe";
 
   /**
    * What a line of a batch may have, before its {@code op} is known. Any kind may have the first
@@ -49,6 +34,29 @@ public enum Op {
     this.fields = List.of(fields);
   }
 
+  private static String[] searchFields(String... names) {
+    return Stream.concat(
+            Stream.of(names),
+            Stream.of(
+                "lat",
+                "lon",
+                "keywords",
+                "k",
+                "within_m",
+                "area",
+                "where",
+                "all",
+                "none",
+                "language",
+                "existing",
+                "owner",
+                "alert",
+                "paused",
+                "expires_at",
+                "data"))
+        .toArray(String[]::new);
+  }
+
   /** A bit for each of {@link #LINE_FIELDS} that a line of this kind may not have. */
   int foreignLineFields() {
     return FOREIGN[ordinal()];
@@ -62,15 +70,19 @@ public enum Op {
 
   /** The longest that a write of this kind may be. */
   public int mostBytes() {
-    return this == SUBSCRIBE ? Limits.SEARCH_BYTES : Limits.WRITE_BYTES;
+    return hasSearch() ? Limits.SEARCH_BYTES : Limits.WRITE_BYTES;
   }
 
   /** The problem with a longer one. */
   public Problem tooLong(String got) {
     return Problem.invalid(
-        this == SUBSCRIBE ? "a subscription" : "a write",
+        hasSearch() ? "a subscription" : "a write",
         "at most " + (mostBytes() >> 10) + " KiB (" + mostBytes() + " bytes)",
         got);
+  }
+
+  public boolean hasSearch() {
+    return this == SUBSCRIBE || this == RESUBSCRIBE;
   }
 
   public boolean addsPost() {

@@ -1,6 +1,7 @@
 package org.nearwatch.gateway.json;
 
 import java.util.Arrays;
+import java.util.List;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Terms;
 import org.nearwatch.core.wire.Format;
@@ -107,6 +108,20 @@ final class RecordBody {
     scratch.array()[patchLength + head] =
         (byte) ((PATCHED << VERSION_SHIFT) | flags | TEXT_IS_WORDS);
     return Arrays.copyOfRange(scratch.array(), patchLength, scratch.size());
+  }
+
+  /** The body of a subscribe, with one more of its optional fields. */
+  static byte[] withField(byte[] subscribe, byte[] member) {
+    var body = new RecordBody(subscribe, 0, subscribe.length);
+    WireWriter out = new WireWriter().u8(body.head | DATA);
+    for (Piece piece : List.of(body.name, body.text, body.keywords)) {
+      if (!piece.isEmpty()) {
+        out.bytes(subscribe, piece.from, piece.length);
+      }
+    }
+    JsonOut fields =
+        body.data.appendTo(new JsonOut()).raw(body.data.isEmpty() ? "" : ",").raw(member);
+    return out.bytes(fields.array(), 0, fields.size()).toBytes();
   }
 
   /** Encodes the pieces that are not empty, using {@code out} as scratch space. */

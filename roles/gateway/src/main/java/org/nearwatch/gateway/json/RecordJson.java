@@ -7,6 +7,7 @@ import org.nearwatch.core.record.BlindExpiry;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
+import org.nearwatch.core.record.Revision;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Tags;
@@ -24,6 +25,7 @@ public final class RecordJson {
   public static boolean isShown(byte[] record, int at, int length) {
     return Records.isPostOrRemove(record, at)
         || Records.kind(record, at) == Records.SUBSCRIBE
+        || Revision.isSent(record, at)
         || (Records.kind(record, at) == Records.UNSUBSCRIBE
             && !BlindExpiry.isRepeat(record, at, length));
   }
@@ -59,18 +61,23 @@ public final class RecordJson {
       out.raw("{\"op\":\"unsubscribe\",\"id\":\"\",\"position\":").number(position);
       out.raw(",\"subscribe\":").number(Records.target(record, at));
     } else {
-      out.raw(kind == Records.SUBSCRIBE ? "{\"op\":\"subscribe\"" : "{\"op\":\"unsubscribe\"");
+      out.raw("{\"op\":")
+          .string(
+              kind == Records.SUBSCRIBE
+                  ? "subscribe"
+                  : kind == Records.REVISE ? "resubscribe" : "unsubscribe");
       out.raw(",\"id\":\"").raw(seal.idOf(Records.key(record, at, position)));
       out.raw("\",\"position\":").number(position);
     }
     if (kind == Records.UNSUBSCRIBE && Records.isExpiry(record, at, length)) {
       out.raw(",\"reason\":\"expired\"");
-    } else if (kind == Records.SUBSCRIBE) {
-      var body = new RecordBody(record, at, length);
+    } else if (kind == Records.SUBSCRIBE || kind == Records.REVISE) {
+      int search = Revision.searchAt(record, at);
+      var body = new RecordBody(record, search, at + length - search);
       if (!body.name.isEmpty()) {
         body.name.appendTo(out.raw(",\"key\":\"")).raw('"');
       }
-      subscription(out, record, at, body);
+      subscription(out, record, search, body);
     }
     out.raw("}\n");
   }
@@ -80,8 +87,8 @@ public final class RecordJson {
     var out = new JsonOut().raw("{\"subscriptions\":[");
     String gap = "";
     for (Stored each : page.subscribes()) {
-      byte[] record = each.record();
-      SubscriptionKey key = Records.key(record, 0, each.position());
+      byte[] record = Revision.searchOf(each.record());
+      SubscriptionKey key = Records.key(each.record(), 0, each.position());
 
       out.raw(gap).raw("{\"id\":\"").raw(seal.idOf(key));
       out.raw("\",\"since\":").number(each.position());
@@ -94,6 +101,12 @@ public final class RecordJson {
       out.raw(",\"cursor\":\"").number(page.subscribes().getLast().position()).raw('"');
     }
     return out.raw("}\n").toBytes();
+  }
+
+  /** A subscribe that has no owner, as if it had been sent with this one. */
+  public static byte[] owned(byte[] subscribe, byte[] owner) {
+    byte[] member = new JsonOut().raw("\"owner\":\"").raw(owner).raw('"').toBytes();
+    return SubscribeFacts.owned(subscribe, owner, RecordBody.withField(subscribe, member));
   }
 
   /** A live post, as a match shows it but for its distance, and with the end of its lifetime. */

@@ -18,6 +18,8 @@ import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Speller;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.words.KeywordSpellings;
+import org.nearwatch.words.Language;
+import org.nearwatch.words.SearchSpellings;
 import org.nearwatch.words.Spellings;
 import org.nearwatch.words.Words;
 
@@ -75,22 +77,25 @@ public final class Resplitter implements Speller {
     body.keywords.appendTo(strings.clear().raw("{\"keywords\":["));
     body.data.appendTo(strings.raw(body.data.isEmpty() ? "]" : "],")).raw('}');
     Map<String, List<List<String>>> lists = new HashMap<>();
+    Language language = null;
     try (JsonParser parser = json.createParser(strings.toString())) {
       parser.nextToken();
       for (String field; (field = parser.nextFieldName()) != null; parser.skipChildren()) {
         if (parser.nextToken() == JsonToken.START_ARRAY && KEYWORD_LISTS.contains(field)) {
           lists.put(field, entries(parser));
+        } else if (field.equals("language")) {
+          language = Language.of(parser.getText()).orElse(null);
         }
       }
     }
-    List<byte[]> runs = new ArrayList<>();
+    List<List<String>> runs = new ArrayList<>();
     // With no keywords, the first of all stands in their place.
     if (!body.keywords.isEmpty() || lists.getOrDefault("all", List.of()).isEmpty()) {
-      runs.add(spell(lists.getOrDefault("keywords", List.of())));
+      runs.add(joined(lists.getOrDefault("keywords", List.of())));
     }
-    lists.getOrDefault("all", List.of()).forEach(each -> runs.add(spell(List.of(each))));
-    runs.add(spell(lists.getOrDefault("none", List.of())));
-    return runs;
+    runs.addAll(lists.getOrDefault("all", List.of()));
+    runs.add(joined(lists.getOrDefault("none", List.of())));
+    return SearchSpellings.of(runs, language);
   }
 
   /** Reads an array of keywords, and of lists of them. */
@@ -99,16 +104,14 @@ public final class Resplitter implements Speller {
     while (parser.nextToken() != JsonToken.END_ARRAY) {
       entries.add(
           parser.currentToken() == JsonToken.START_ARRAY
-              ? entries(parser).stream().flatMap(List::stream).toList()
+              ? joined(entries(parser))
               : List.of(parser.getText()));
     }
     return entries;
   }
 
-  private byte[] spell(List<List<String>> entries) {
-    sought.clear();
-    entries.forEach(entry -> entry.forEach(sought::add));
-    return sought.toBytes();
+  private static List<String> joined(List<List<String>> entries) {
+    return entries.stream().flatMap(List::stream).toList();
   }
 
   /** Takes up a post, which needs no more of its words than its body uses. */

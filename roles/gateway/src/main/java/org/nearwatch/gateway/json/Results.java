@@ -19,7 +19,7 @@ public final class Results {
     out.raw(",\"since\":").number(key.position());
     RecordJson.subscription(out, subscribe, 0, new RecordBody(subscribe, 0, subscribe.length));
     var pin = new double[3];
-    Sphere.unitVector(key.latE7(), key.lonE7(), pin, 0);
+    Sphere.unitVector(Records.latE7(subscribe, 0), Records.lonE7(subscribe, 0), pin, 0);
     matches(out.raw(",\"matches\":"), found.matches(), pin, 0, /* inStream= */ false);
     out.raw("}\n");
   }
@@ -40,8 +40,16 @@ public final class Results {
   /** One such match, without its closing brace. */
   void openMatch(JsonOut out, SharedPost match, double[] pins, int at, boolean inStream) {
     Rendering post = rendering(match);
-    out.raw(inStream ? post.streamed : post.json).raw(",\"distance_m\":");
-    out.tenths(post.metersTo(pins, at));
+    openMatch(out, inStream ? post.streamed : post.json, post.metersTo(pins, at));
+  }
+
+  /** The same in a stream, at a distance that is given by its rank. */
+  void openMatch(JsonOut out, SharedPost match, double rank) {
+    openMatch(out, rendering(match).streamed, Sphere.meters(rank));
+  }
+
+  private static void openMatch(JsonOut out, byte[] post, double meters) {
+    out.raw(post).raw(",\"distance_m\":").tenths(meters);
   }
 
   Rendering rendering(SharedPost post) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonParser;
 import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
@@ -13,7 +14,10 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Revision;
+import org.nearwatch.core.record.SpelledWords;
 import org.nearwatch.core.record.SubscribeFacts;
+import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.Write;
 import org.nearwatch.feed.WriteFence;
@@ -42,6 +46,7 @@ public final class WriteParser {
   private final KeywordList sought = new KeywordList("keywords", Records.MAX_KEYWORDS);
   private final PostFields postFields = new PostFields();
   private final FilterFields filters = new FilterFields();
+  private final Resplitter resplitter = new Resplitter();
   private final JsonOut escapedName = new JsonOut();
   private final JsonOut text = new JsonOut();
   private final JsonOut keywords = new JsonOut();
@@ -99,7 +104,8 @@ public final class WriteParser {
    */
   public Line.Good parse(@Nullable Op given, byte[] bytes, int from, int to) {
     Line.Good line = build(read(given, bytes, from, to)).under(fence);
-    if (line.op() == Op.PUT || (!words.mightHaveDiffered() && !keywordWords.mightHaveDiffered())) {
+    if (line.write().draft() != null
+        || (!words.mightHaveDiffered() && !keywordWords.mightHaveDiffered())) {
       return line;
     }
     if (earlier == null) {
@@ -116,12 +122,17 @@ public final class WriteParser {
 
   /** Parses the body of a {@code PUT}, which need not repeat the id. */
   public Line.Good parsePut(String idInPath, byte[] bytes, int length) {
-    Op kind = read(Op.PUT, bytes, 0, length);
+    return parsePut(Op.PUT, idInPath, bytes, length);
+  }
+
+  /** The same, of a post or of a subscription. */
+  public Line.Good parsePut(Op given, String idInPath, byte[] bytes, int length) {
+    Op kind = read(given, bytes, 0, length);
     if (!id.isEmpty() && !id.equals(idInPath)) {
       throw Problem.invalid(
           "id", "the one in the path, " + Problem.quote(idInPath), Problem.quote(id));
     }
-    id = ObjectReader.checkName("id", idInPath);
+    id = kind == Op.PUT ? ObjectReader.checkName("id", idInPath) : idInPath;
     return build(kind);
   }
 
@@ -170,12 +181,13 @@ public final class WriteParser {
 
   private Line.Good build(Op kind) {
     if (id.isEmpty() && kind != Op.POST && kind != Op.SUBSCRIBE) {
-      throw missing("id", kind == Op.UNSUBSCRIBE ? "the id of a subscription" : "the id of a post");
+      throw missing("id", kind.concernsPost() ? "the id of a post" : "the id of a subscription");
     }
     return switch (kind) {
       case POST, PUT -> post(kind);
       case WITHDRAW -> draft(kind, null, new byte[0]);
       case SUBSCRIBE -> subscribe();
+      case RESUBSCRIBE -> resubscribe();
       case UNSUBSCRIBE -> Line.unsubscribe(id, seal.get());
     };
   }
@@ -246,6 +258,7 @@ public final class WriteParser {
       }
       case "withdraw" -> Op.WITHDRAW;
       case "subscribe" -> Op.SUBSCRIBE;
+      case "resubscribe" -> Op.RESUBSCRIBE;
       case "unsubscribe" -> Op.UNSUBSCRIBE;
       default -> throw value.broken(Op.NAMES);
     };
@@ -266,7 +279,7 @@ public final class WriteParser {
       keywords.raw(keywordCount == 0 ? "\"" : ",\"");
       take(value.parser, keywords, keywordWords);
       keywords.raw('"');
-      if (op == null || op == Op.SUBSCRIBE) {
+      if (op == null || op.hasSearch()) {
         sought.add(value);
       }
     }
@@ -332,13 +345,39 @@ public final class WriteParser {
   }
 
   private Line.Good subscribe() {
+    byte[] record = search();
+    byte[] body = Arrays.copyOfRange(record, Records.bodyFrom(record, 0), record.length);
+    byte[] plain = Records.subscribe(e7(lat), e7(lon), k, words.toBytes(), body);
+    byte[] name = key.isEmpty() ? null : storedName(key);
+    return new Line.Good(
+        Op.SUBSCRIBE, "", key, new Write(record, name, sentFields(PostFacts.NONE), plain));
+  }
+
+  private Line.Good resubscribe() {
+    SubscriptionKey subscription = seal.get().open(id);
+    if (subscription == null) {
+      throw Problem.neverIssued(id);
+    }
+    keeping.get().requireSearches("changing a subscription");
+    byte[] revision = Revision.of(subscription, search());
+    if (subscription.equals(Seal.LOST)) {
+      throw Answers.ended();
+    }
+    byte[] sent = sentFields(PostFacts.NONE);
+    byte[] content = body.clear().bytes(subscription.asId()).bytes(sent).toBytes();
+    Write write = Write.draftOfSearch(revision, key.isEmpty() ? null : storedName(key), content);
+    return new Line.Good(Op.RESUBSCRIBE, id, key, write);
+  }
+
+  /** The record of a subscribe. It leaves the fields as {@link #sentFields} needs them. */
+  private byte[] search() {
     checkPlace();
     checkSearch();
     Keeping cluster = keeping.get();
     checkFit(cluster);
     byte[] ownData = data.toBytes();
     byte[] folded = finishWords();
-    byte[] name = storedName(key);
+    var _ = storedName(key);
     if (postFields.expires()) {
       filters.expire(postFields.facts());
     }
@@ -346,13 +385,34 @@ public final class WriteParser {
     byte[] encoded = encodeBody(folded);
     int spares = cluster.hasStore() ? SubscribeFacts.sparesFor(k) : 0;
     byte[] record = filters.record(e7(lat), e7(lon), k, spares, sought, ownData, encoded);
-    byte[] plain = Records.subscribe(e7(lat), e7(lon), k, folded, encoded);
+
     // The body lacks the search's data, but a retry must repeat that too.
     if (ownData.length > 0) {
       data.raw(",\"data\":").raw(ownData);
     }
-    var write = new Write(record, key.isEmpty() ? null : name, sentFields(PostFacts.NONE), plain);
-    return new Line.Good(Op.SUBSCRIBE, "", key, write);
+    return filters.hasLanguage() ? inflected(record) : record;
+  }
+
+  /** It gets its language's forms just as it would if it were respelled. */
+  private byte[] inflected(byte[] subscribe) {
+    List<byte[]> runs;
+    try {
+      runs = resplitter.runsOf(subscribe);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    byte[] grown = SpelledWords.grown(subscribe, runs).orElse(subscribe);
+    if (!SpelledWords.hasAll(grown, runs)) {
+      throw Problem.invalid(
+          "keywords, all and none",
+          "at most "
+              + Records.MAX_SPELLINGS
+              + " forms in a list with a language, and "
+              + Records.MAX_TERMS
+              + " together (use fewer words)",
+          "more");
+    }
+    return grown;
   }
 
   private void checkSearch() {

@@ -1,6 +1,7 @@
 package org.nearwatch.gateway.share;
 
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Revision;
 import org.nearwatch.feed.Write;
 
 /**
@@ -14,14 +15,13 @@ final class Estimate {
 
   private Estimate() {}
 
-  private static boolean isRemoval(Write write) {
-    byte kind = Records.kind(write.subject(), 0);
-    return kind != Records.POST && kind != Records.SUBSCRIBE;
-  }
-
   static int wordBytes(Write write) {
     byte[] record = write.subject();
-    return isRemoval(write) ? 0 : Records.wordsTo(record, 0) - Records.wordsFrom(record, 0);
+    int at = Revision.searchAt(record, 0);
+    byte kind = Records.kind(record, at);
+    return kind == Records.POST || kind == Records.SUBSCRIBE
+        ? Records.wordsTo(record, at) - Records.wordsFrom(record, at)
+        : 0;
   }
 
   static double millis(Write write) {

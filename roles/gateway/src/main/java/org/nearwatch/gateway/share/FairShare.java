@@ -20,7 +20,6 @@ import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.io.Loop;
-import org.nearwatch.core.record.Records;
 import org.nearwatch.feed.Edit;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Outcome.Status;
@@ -131,7 +130,7 @@ public final class FairShare {
             writer,
             purpose,
             writes,
-            Write.count(writes, Records.SUBSCRIBE),
+            Write.countSearches(writes),
             writes.stream().mapToDouble(Estimate::millis).sum(),
             beganMillis,
             isAwaited,
@@ -359,7 +358,7 @@ public final class FairShare {
       bytes += writes.get(to).subject().length;
       estimate += Estimate.millis(writes.get(to++));
     }
-    bulk.send(Write.count(writes.subList(from, to), Records.SUBSCRIBE));
+    bulk.send(Write.countSearches(writes.subList(from, to)));
     pace.send(request.account(), request.rest(), to - from);
     if (to - from == writes.size() && !waiting.containsKey(lineOf(request))) {
       request.account().writer().sentFreely += estimate;

@@ -28,7 +28,9 @@ final class FillDebtors {
 
   static boolean needsFill(Write write) {
     byte[] record = write.subject();
-    return Records.kind(record, 0) == Records.SUBSCRIBE && SubscribeFacts.existing(record, 0);
+    return record[0] == Records.REVISE
+        ? Records.bringsKeywords(record, 0)
+        : Records.kind(record, 0) == Records.SUBSCRIBE && SubscribeFacts.existing(record, 0);
   }
 
   void note(Account writer, long first, long last) {

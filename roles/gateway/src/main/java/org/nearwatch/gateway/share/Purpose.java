@@ -14,7 +14,7 @@ enum Purpose {
   FREE;
 
   static Purpose of(List<Write> writes) {
-    if (Write.count(writes, Records.SUBSCRIBE) > 0) {
+    if (Write.countSearches(writes) > 0) {
       return SUBSCRIBING;
     } else if (Write.count(writes, Records.POST) > 0) {
       return POSTING;

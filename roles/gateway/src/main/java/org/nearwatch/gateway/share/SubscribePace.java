@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.cluster.Signal;
-import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Revision;
 import org.nearwatch.feed.Write;
 
 /**
@@ -158,7 +158,7 @@ final class SubscribePace {
             : Double.POSITIVE_INFINITY;
     int count = 0;
     for (Write write : writes) {
-      if ((Records.kind(write.subject(), 0) == Records.SUBSCRIBE && --newcomers < 0)
+      if ((Revision.hasSearch(write.subject()) && --newcomers < 0)
           || (FillDebtors.needsFill(write) && --fills < 0)) {
         break;
       }
@@ -176,7 +176,7 @@ final class SubscribePace {
   /** Notes that the first so many of these writes go. */
   void send(Account account, List<Write> writes, int count) {
     List<Write> sent = writes.subList(0, count);
-    int subscribes = Write.count(sent, Records.SUBSCRIBE);
+    int subscribes = Write.countSearches(sent);
     if (subscribes > 0) {
       Windows windows =
           byEntrance.computeIfAbsent(

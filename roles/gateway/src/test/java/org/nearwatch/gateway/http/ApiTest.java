@@ -201,8 +201,8 @@ class ApiTest {
     assertThat(client.get(path + "?minposition=1").expect(400).body()).contains("minposition");
     assertThat(client.get(path + "/events", "Last-Event-ID", "x").expect(400).body())
         .contains("Last-Event-ID");
-    assertThat(client.call("PUT", path, "").expect(405).header("allow"))
-        .isEqualTo("DELETE, GET, HEAD, OPTIONS");
+    assertThat(client.call("POST", path, "").expect(405).header("allow"))
+        .isEqualTo("DELETE, GET, HEAD, OPTIONS, PUT");
   }
 
   @Test

@@ -58,6 +58,8 @@ class OpenApiTest {
           false | SUBSCRIBE | "keywords":["a"],"k":1,"where":{"a":{"under":2}}
           false | SUBSCRIBE | "keywords":["a"],"k":1,"text":"a"
           true  | SUBSCRIBE | "within_m":5,"alert":{"drop":"price"},"paused":true,"data":[1]
+          true  | SUBSCRIBE | "within_m":5,"k":1,"language":"de"
+          false | SUBSCRIBE | "within_m":5,"k":1,"language":"xx"
           false | SUBSCRIBE | "within_m":5,"alert":{"rise":"price"}
           false | SUBSCRIBE | "within_m":5,"k":1,"keywords":[]
           true  | POST      | "attributes":{"a":1}

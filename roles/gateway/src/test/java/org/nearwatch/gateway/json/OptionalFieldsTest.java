@@ -87,6 +87,7 @@ class OptionalFieldsTest {
           subscribe | "alert":{"rise":"a"}                | alert must be an object with drop, or with nothing, got one with "rise"
           subscribe | "alert":{"drop":""}                 | alert.drop must be 1 to 64 bytes long
           subscribe | "paused":1                          | paused must be true or false
+          subscribe | "language":"xx"                     | language must be one of de, en, es, fr, it, nl, pt
           subscribe | "owner":""                          | owner must be 1 to 128 bytes long
           """)
   void anErrorNamesFieldValueAndRuleAndLeavesNothingBehind(String op, String field, String detail) {
@@ -309,6 +310,7 @@ class OptionalFieldsTest {
           subscribe | "area":{"bbox":[1,2,3,4]}
           subscribe | "all":[["a"]]
           subscribe | "all":["a","b","c","d","e","f"]
+          subscribe | "language":"en"
           subscribe | "where":{"a":{"not":[1]}}
           subscribe | "where":{"a":{"all":[1]}}
           subscribe | "where":{"a":[1,1,1,1,1,1,1,1,1,1,1,1,1,1,1,1,1,1,1,1,1]}
@@ -346,6 +348,29 @@ class OptionalFieldsTest {
     assertThat(new Resplitter().runsOf(search))
         .extracting(run -> new String(run, UTF_8))
         .containsExactly("a\nb", "c", "d", "e");
+  }
+
+  @Test
+  void aLanguageAddsFormsToEachRunAndARespellAddsNoMore() throws IOException {
+    byte[] search =
+        search(
+                "\"k\":1,\"all\":[[\"sofa\",\"couch\"],\"leg\"],\"none\":[\"toys\"],\"language\":\"en\"")
+            .record();
+    int from = Records.wordsFrom(search, 0);
+
+    assertThat(new String(search, from, Records.wordsTo(search, 0) - from, UTF_8).lines())
+        .containsExactly("sofa", "couch", "sofas", "couches", "leg", "legs", "toys", "toy");
+    assertThat(SubscribeFacts.of(search, 0).all()).containsExactly(2);
+    assertThat(SpelledWords.grown(search, new Resplitter().runsOf(search))).isEmpty();
+  }
+
+  @Test
+  void aSearchWithNoRoomForItsFormsIsRefused() {
+    String fields = "\"k\":1,\"keywords\":[\"hi-fi-turm mini-disc-deck\"]";
+
+    assertThat(search(fields).record()).isNotEmpty();
+    assertThatThrownBy(() -> search(fields + ",\"language\":\"de\""))
+        .hasMessageContaining("at most 80 forms");
   }
 
   @Test

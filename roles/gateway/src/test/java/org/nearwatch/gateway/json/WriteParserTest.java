@@ -65,8 +65,8 @@ class WriteParserTest {
           {"op":"subscribe","lat":0,"lon":0,"k":1,"keywords":[]}   | keywords must be 1 to 5 strings, got 0
           {"keywords":["a","?"],"op":"subscribe","lat":0,"lon":0}  | keywords[1] must be at least one word, got "?"
           {"op":"unsubscribe","id":"nope"}                         | id "nope" was never issued
-          {"op":"shout"}                                           | op must be post, put, withdraw, check, subscribe or unsubscribe, got "shout"
-          {"lat":0}                                                | op must be post, put, withdraw, check, subscribe or unsubscribe, got none
+          {"op":"shout"}                                           | op must be post, put, withdraw, check, subscribe, resubscribe or unsubscribe, got "shout"
+          {"lat":0}                                                | op must be post, put, withdraw, check, subscribe, resubscribe or unsubscribe, got none
           [1]                                                      | the body must be a JSON object, got an array
           """)
   void anErrorNamesFieldValueAndRule(String line, String detail) {

@@ -36,9 +36,10 @@ import org.nearwatch.storage.Stored;
  * loop. A method that reads may throw, and has then changed nothing.
  */
 public final class Contents {
-  /** Hears of each subscribe that comes or goes. */
+  /** Hears of each subscription that comes, changes or goes. */
   public interface SubscribeWatcher {
-    default void added(long position, byte[] subscribe) {}
+    /** The record is a subscribe or a revision. */
+    default void added(long position, byte[] record) {}
 
     default void removed(long position) {}
   }
@@ -248,7 +249,7 @@ public final class Contents {
   public void addBeside(long position, byte[] record) {
     tail.add(position, record);
     count(Run.kindOf(record, 0), position, 1);
-    if (Records.kind(record, 0) == Records.SUBSCRIBE) {
+    if (Revision.hasSearch(record)) {
       watcher.added(position, record);
     }
   }
@@ -330,8 +331,7 @@ public final class Contents {
 
   /** Removes the subscribe that an unsubscribe names. */
   public void unsubscribe(SubscriptionKey key) throws IOException {
-    if (hasSubscribe(key, _ -> true)) {
-      removeSubscribe(key.position());
+    if (subscribeOf(key) != null || blanks.meet(key.position(), key.position())) { removeSubscribe(key.position());
     }
   }
 
@@ -342,31 +342,33 @@ public final class Contents {
     end(revision);
   }
 
-  /** Adds a {@link Revision} in the place of any that its subscribe has, unless it is void. */
+  /** Adds a {@link Revision} in the place of any that its subscribe has, if that is live. */
   public void revise(long position, byte[] revision) throws IOException {
     SubscriptionKey key = Records.key(revision, 0, position);
     Renewals.Found older = renewals.of(key.position());
-    if (Revision.replaces(revision, 0, position, older == null ? key.position() : older.position())
-        && hasSubscribe(key, subscribe -> SubscribeFacts.spares(subscribe, 0) > 0)) {
-      addBeside(position, revision);
+    Doc subscribe = subscribeOf(key);
+    if (subscribe != null) {
+      subscribe.run.states.renewed.set(subscribe.number); }
+if (subscribe != null || blanks.meet(key.position(), key.position())) { addBeside(position, revision);
       end(older);
     }
   }
 
   /**
-   * Whether a live subscribe has a key, and passes a test. Like the matchers, it goes by the whole
-   * key, unless the record is damaged. A key is sealed, so its position suffices.
+   * The live subscribe that has a key. Like the matchers, it goes by the whole key, unless the
+   * record is damaged. A key is sealed, so its position suffices.
    */
-  private boolean hasSubscribe(SubscriptionKey key, Predicate<byte[]> test) throws IOException {
+  private @Nullable Doc subscribeOf(SubscriptionKey key) throws IOException {
     for (Run run : runs) {
       int doc = run.find(key.position());
       if (doc >= 0 && run.states.isLive(doc) && run.kind(doc) == Records.SUBSCRIBE) {
         byte[] record = recordIfSound(run, doc);
-        return record == null
-            || (Records.key(record, 0, key.position()).equals(key) && test.test(record));
+        return record == null || Records.key(record, 0, key.position()).equals(key)
+            ? new Doc(run, doc)
+            : null;
       }
     }
-    return blanks.meet(key.position(), key.position());
+    return null;
   }
 
   private void count(byte kind, long position, int change) {
@@ -414,8 +416,18 @@ public final class Contents {
     return found;
   }
 
-  /** The same, with a {@link StandIn} for one that no node can read. */
+  /**
+   * The same, with a {@link StandIn} for one that no node can read. For a subscription's {@link
+   * SubscriptionKey#asId key} it gives the latest version, if that is live.
+   */
   public List<Stored> lookUpToEdit(byte[] id) throws IOException {
+    SubscriptionKey key = SubscriptionKey.ofId(id);
+    if (key != null) {
+      Doc subscribe = losses.isLost(key.position()) ? null : subscribeOf(key);
+      return subscribe == null
+          ? List.of()
+          : List.of(renewals.versionOf(subscribe.run, subscribe.number));
+    }
     List<Stored> found = new ArrayList<>();
     for (Doc post : postsWith(id)) {
       long position = post.position();
@@ -436,7 +448,7 @@ public final class Contents {
   }
 
   /**
-   * Gives the live posts and subscribes whose expiry is no later than a time of day, for as long as
+   * Gives the live posts and searches whose expiry is no later than a time of day, for as long as
    * the visitor says true, and says whether it always did. A damaged one holds up no others. For
    * one that no node can read it gives a {@link StandIn}, or the {@link BlindExpiry} itself.
    */
@@ -447,7 +459,7 @@ public final class Contents {
   /** The same, from another time on. */
   public boolean visitExpired(long fromMillis, long wallMillis, Predicate<Stored> visitor)
       throws IOException {
-    return visit(Key.EXPIRY, fromMillis, 0, wallMillis, visitor);
+    return visit(Key.EXPIRY, fromMillis, 0, wallMillis, this::expiringWith, visitor);
   }
 
   /** The latest time of day, up to a given one, for which {@link #visitExpired} gives nothing. */
@@ -475,12 +487,17 @@ public final class Contents {
       return null;
     }
     byte[] record = recordIfSound(run, doc);
-    if (run.kind(doc) == Records.NOTE) {
-      return postIfSound(record == null ? renewals.postByKey(run, doc) : Renewal.post(record, 0));
+    if (run.kind(doc) == Records.NOTE && (record == null || record[0] != Records.REVISE)) {
+      return soundOrStandIn(
+          record == null ? renewals.subjectByKey(run, doc) : Renewal.post(record, 0));
     }
     if (record != null) {
       return new Stored(run.position(doc), record);
     }
+    return standInFor(run, doc);
+  }
+
+  private @Nullable Stored standInFor(Run run, int doc) throws IOException {
     long position = run.position(doc);
     if (run.kind(doc) == Records.SUBSCRIBE) {
       return isScarred.test(position) ? new Stored(position, BlindExpiry.of(position)) : null;
@@ -488,12 +505,12 @@ public final class Contents {
     return standInAt(position);
   }
 
-  private @Nullable Stored postIfSound(long position) throws IOException {
+  private @Nullable Stored soundOrStandIn(long position) throws IOException {
     for (Run run : runs) {
       int doc = run.find(position);
-      byte[] record = doc < 0 ? null : recordIfSound(run, doc);
-      if (record != null) {
-        return new Stored(position, record);
+      if (doc >= 0) {
+        byte[] record = recordIfSound(run, doc);
+        return record == null ? standInFor(run, doc) : new Stored(position, record);
       }
     }
     return standInAt(position);
@@ -506,7 +523,7 @@ public final class Contents {
   /** The same for the live posts whose id a later post has taken, even one that has since left. */
   public boolean visitSuperseded(Predicate<Stored> visitor) throws IOException {
     for (long position : superseded) {
-      Stored post = postIfSound(position);
+      Stored post = soundOrStandIn(position);
       if (post != null && !visitor.test(post)) {
         return false;
       }
@@ -549,30 +566,54 @@ public final class Contents {
   }
 
   /**
-   * The same for the live subscribes between two positions, oldest first, of one owner or of any.
+   * The same for the live subscriptions between two positions, oldest first, of one owner or of
+   * any. Each has its own position, and the record of its latest version.
    */
   public boolean visitSubscribes(
       byte @Nullable [] owner, long after, long through, Predicate<Stored> visitor)
       throws IOException {
+    Reader latest =
+        (run, doc) -> new Stored(run.position(doc), renewals.versionOf(run, doc).record());
     Predicate<Stored> isLost = each -> losses.isLost(each.position());
     if (owner == null) {
-      return visit(Key.SUBSCRIBE, after, after, through, isLost.or(visitor));
+      return visit(Key.SUBSCRIBE, after, after, through, latest, isLost.or(visitor));
     }
     Predicate<Stored> isOther =
         each ->
             each.position() > through
-                || !Arrays.equals(SubscribeFacts.of(each.record(), 0).owner(), owner);
+                || !Arrays.equals(
+                    SubscribeFacts.of(each.record(), Revision.searchAt(each.record(), 0)).owner(),
+                    owner);
     return visit(
-        Key.OWNER, Key.hash(owner), after, Key.hash(owner), isLost.or(isOther).or(visitor));
+        Key.OWNER, Key.hash(owner), after, Key.hash(owner), latest, isLost.or(isOther).or(visitor));
   }
 
-  /** The same for those after a position that alert. */
+  /** The same for the subscribes after a position that alert, and have not been revised. */
   public boolean visitAlerting(long after, Predicate<Stored> visitor) throws IOException {
-    Predicate<Stored> isLost = each -> losses.isLost(each.position());
-    return visit(Key.ID, Key.ALERTING, after, Key.ALERTING, isLost.or(visitor));
+    Reader unrevised =
+        (run, doc) -> renewals.of(run.position(doc)) == null ? unlessLost(run, doc) : null;
+    return visit(Key.ID, Key.ALERTING, after, Key.ALERTING, unrevised, visitor);
   }
 
-  private boolean visit(Key key, long least, long after, long most, Predicate<Stored> visitor)
+  /** The same for the latest revisions. */
+  public boolean visitAlertingRevisions(long after, Predicate<Stored> visitor) throws IOException {
+    return visit(Key.OWNER, Key.ALERTING, after, Key.ALERTING, this::unlessLost, visitor);
+  }
+
+  private @Nullable Stored unlessLost(Run run, int doc) throws IOException {
+    var version = new Stored(run.position(doc), run.record(doc));
+    return losses.isLost(Records.key(version.record(), 0, version.position()).position())
+        ? null
+        : version;
+  }
+
+  /** Gives what a live doc stands for, or null if it is to be passed over. */
+  private interface Reader {
+    @Nullable Stored read(Run run, int doc) throws IOException;
+  }
+
+  private boolean visit(
+      Key key, long least, long after, long most, Reader reader, Predicate<Stored> visitor)
       throws IOException {
     boolean[] goesOn = {true};
     for (int i = 0; i < runs.size() && goesOn[0]; i++) {
@@ -584,10 +625,7 @@ public final class Contents {
           most,
           (_, doc) -> {
             if (run.states.isLive(doc)) {
-              Stored next =
-                  key == Key.EXPIRY
-                      ? expiringWith(run, doc)
-                      : new Stored(run.position(doc), run.record(doc));
+              Stored next = reader.read(run, doc);
               goesOn[0] = next == null || visitor.test(next);
             }
             return goesOn[0];

@@ -196,7 +196,8 @@ final class IndexSegment extends Run {
 
   /** Subscribes are visited in order, so one whose place is not known stops the visit. */
   private void requireAllSubscribes(Key key, long least, long most) throws IOException {
-    for (int doc : unfiled(Records.SUBSCRIBE, key, least, most)) {
+    byte kind = key == Key.OWNER && least == Key.ALERTING ? Records.NOTE : Records.SUBSCRIBE;
+    for (int doc : unfiled(kind, key, least, most)) {
       long own = key.of(position(doc), record(doc));
       if (own >= least && own <= most) {
         throw new DamageException(

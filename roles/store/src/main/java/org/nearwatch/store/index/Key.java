@@ -4,6 +4,7 @@ import java.util.List;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Renewal;
+import org.nearwatch.core.record.Revision;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.Terms;
 
@@ -12,9 +13,9 @@ enum Key {
   POSITION,
   /** The hash of a post's id, or of the position that a note names; or {@link #ALERTING}. */
   ID,
-  /** The time of day at which a post, a renewal or a subscribe expires. */
+  /** The time of day at which a post, a renewal, a subscribe or a revision expires. */
   EXPIRY,
-  /** The hash of a subscribe's owner. */
+  /** The hash of a subscribe's owner; or {@link #ALERTING}. */
   OWNER,
   /** The position of a subscribe. */
   SUBSCRIBE,
@@ -26,7 +27,10 @@ enum Key {
   /** Stands for the key of a record that has none. */
   static final long NONE = PostFacts.NEVER;
 
-  /** The {@link #ID} of every subscribe that alerts. It is odd, so it is no hash. */
+  /**
+   * The {@link #ID} of every subscribe that alerts, and the {@link #OWNER} of every such revision.
+   * It is odd, so it is no hash.
+   */
   static final long ALERTING = NONE - 2;
 
   long of(long position, byte[] record) {
@@ -53,8 +57,12 @@ enum Key {
     return switch (this) {
       case POSITION -> position;
       case ID -> hash(revises ? Records.target(note, 0) : Renewal.post(note, 0));
-      case EXPIRY -> revises ? NONE : Renewal.expiresAtMillis(note, 0);
-      case OWNER, SUBSCRIBE, PIN -> NONE;
+      case EXPIRY ->
+          revises
+              ? SubscribeFacts.expiresAtMillis(note, Revision.searchAt(note, 0))
+              : Renewal.expiresAtMillis(note, 0);
+      case OWNER -> revises && Revision.alerts(note) ? ALERTING : NONE;
+      case SUBSCRIBE, PIN -> NONE;
     };
   }
 
@@ -63,7 +71,8 @@ enum Key {
     return switch (this) {
       case POSITION, ID -> true;
       case EXPIRY -> kind != Records.SUBSCRIBE;
-      case OWNER, SUBSCRIBE, PIN -> kind == Records.SUBSCRIBE;
+      case OWNER -> kind != Records.POST;
+      case SUBSCRIBE, PIN -> kind == Records.SUBSCRIBE;
     };
   }
 

@@ -69,17 +69,29 @@ record Renewals(List<Run> runs) {
     return all;
   }
 
-  /** The live post of a renewal whose record cannot be read, or 0 if its key is damaged too. */
-  long postByKey(Run of, int renewal) throws IOException {
+  /**
+   * The live post or subscribe of a renewal or a revision whose record cannot be read, or 0 if its
+   * key is damaged too.
+   */
+  long subjectByKey(Run of, int renewal) throws IOException {
     for (long post : Key.positionsWith(of.key(Key.ID, renewal))) {
       for (Run run : runs) {
         int doc = run.find(post);
-        if (doc >= 0 && run.states.isLive(doc) && run.kind(doc) == Records.POST) {
+        if (doc >= 0 && run.states.isLive(doc) && run.kind(doc) != Records.NOTE) {
           return post;
         }
       }
     }
     return 0;
+  }
+
+  /** The latest version of a live subscribe. Only that one's record is read. */
+  Stored versionOf(Run run, int subscribe) throws IOException {
+    long position = run.position(subscribe);
+    Found revision = of(position);
+    return revision == null
+        ? new Stored(position, run.record(subscribe))
+        : new Stored(revision.position, revision.run.record(revision.doc));
   }
 
   /** A post with the expiry that it has now. */
@@ -115,7 +127,7 @@ record Renewals(List<Run> runs) {
   /** Whether a doc's entry in the table of expiries still holds. */
   boolean expiryHolds(Run run, int doc) throws IOException {
     if (run.states.mayExpire(doc)
-        && run.kind(doc) == Records.POST
+        && run.kind(doc) != Records.NOTE
         && of(run.position(doc)) != null) {
       run.states.renewed.set(doc);
     }

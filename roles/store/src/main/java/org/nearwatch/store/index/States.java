@@ -17,8 +17,8 @@ final class States {
   private int gone;
 
   /**
-   * Posts whose entries in the table of expiries are known to be void. It only spares looking for
-   * their {@link Renewals}, so it may lack any.
+   * Posts and subscribes whose entries in the table of expiries are known to be void. It only
+   * spares looking for their {@link Renewals}, so it may lack any.
    */
   final BitSet renewed = new BitSet();
 
