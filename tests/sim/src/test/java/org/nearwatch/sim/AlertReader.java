@@ -18,7 +18,6 @@ import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
-import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.delivery.SharedPost;
 import org.nearwatch.gateway.GatewayNode;

@@ -124,7 +124,9 @@ final class Recalls {
    */
   static boolean lacksDates(Request watch, SubscriptionView view) {
     return watch.has(DeliveryProtocol.UNSEEN)
-        && view.hasSpares() && !view.isShort() && view.lostAt() > Math.max(watch.known, watch.datedThrough)
+        && view.hasSpares()
+        && !view.isShort()
+        && view.lostAt() > Math.max(watch.known, watch.datedThrough)
         && mayHaveWaited(view, watch.known);
   }
 

@@ -331,7 +331,8 @@ public final class Contents {
 
   /** Removes the subscribe that an unsubscribe names. */
   public void unsubscribe(SubscriptionKey key) throws IOException {
-    if (subscribeOf(key) != null || blanks.meet(key.position(), key.position())) { removeSubscribe(key.position());
+    if (subscribeOf(key) != null || blanks.meet(key.position(), key.position())) {
+      removeSubscribe(key.position());
     }
   }
 
@@ -348,8 +349,10 @@ public final class Contents {
     Renewals.Found older = renewals.of(key.position());
     Doc subscribe = subscribeOf(key);
     if (subscribe != null) {
-      subscribe.run.states.renewed.set(subscribe.number); }
-if (subscribe != null || blanks.meet(key.position(), key.position())) { addBeside(position, revision);
+      subscribe.run.states.renewed.set(subscribe.number);
+    }
+    if (subscribe != null || blanks.meet(key.position(), key.position())) {
+      addBeside(position, revision);
       end(older);
     }
   }
