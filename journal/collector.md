@@ -28,7 +28,7 @@ node for longer than the 2 s that results may be late, so it was not tried.
 ## A gateway's young generation
 
 In the market's surge a gateway's pauses passed the goal of 20 ms, so G1 shrank its young generation, and paused more often for the same survivors. `up` now gives gateways at least 40% of their heap as young, and lets the heap grow once collecting takes 1% of the time.
-An idle gateway stays as small as it was. These are single runs of the one-machine `market` with a profiler, beside other work that took a third of the cores. The trial had 50%, and also [another door](door-windows.md), which let more of the surge in.
+A gateway that is started by `node` alone gets neither. An idle gateway stays as small as it was. These are single runs of the one-machine `market` with a profiler, beside other work that took a third of the cores. The trial had 50%, and also [another door](door-windows.md), which let more of the surge in.
 
 | both gateways, in the surge | before | after |
 |---|--:|--:|

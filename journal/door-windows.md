@@ -55,6 +55,12 @@ At 1.2 with a key no request ever waits 4 s, so nothing is refused, and the aim 
 The price is more refusals: 1.1 million posts at 1.8 times, where it was 0.3 to 0.7, of an excess of 1.2 million. 
 A first version made another caller wait 2.3 s beside a flood through eight gateways. I blamed the excuse for restarts, wrongly. Each gateway gave the flood its overdraft at the same moment, every 4 s. A writer that is being refused now gets none.
 
+## The excuse for restarts stays
+
+Without `isRestartToBlame`, five cases of `RestartSharesTest` have 116 to 861 writes refused. Granting it at all times, to whoever is not being refused, fails seven of `FairShareTest`: loads that no bill shows get up to 51 s behind.
+
 ## Not built
+
+A reader of `/v1/changes` that falls behind still gets slower. That was not worked on.
 
 A matcher could tell gateways of its unfilled results on the delivery link, within 100 ms and not 1 s. That window would need no gradual widening, but it is a new message, and the fills did not hold the last full runs.
