@@ -68,7 +68,7 @@ final class Editor {
   /** Longer runs take turns, so that a dealer's heap leaves room in each tick for others. */
   private static final int SHORT_RUN_LOOKUPS = 512;
 
-  private static final int LOOKUPS_A_MILLISECOND = 80;
+  private static final int LOOKUPS_A_MILLISECOND = 200;
 
   /** A greater heap is not paced further, or its requests would run out of time. */
   private static final long LONGEST_WAIT_MILLIS = 1500;

@@ -98,7 +98,7 @@ public final class ContentsBench {
       if (removing && i % (live.length / 4) == 0) {
         contents.age();
       }
-      if (contents.unwrittenBytes() >= sizes.tailBytes()) {
+      if (contents.unwrittenBytes() >= sizes.tailBytes(/* copies= */ 2)) {
         checkpoint();
       }
     }
