@@ -9,6 +9,10 @@ import java.lang.invoke.MethodHandle;
 /** Tells Linux how a mapped file will be read. */
 final class Madvise {
   private static final int MADV_RANDOM = 1;
+  private static final int MADV_WILLNEED = 3;
+
+  /** Where pages are larger, most of that advice is refused, which does no harm. */
+  private static final int PAGE_BYTES = 4096;
 
   @SuppressWarnings("restricted")
   private static final MethodHandle CALL =
@@ -22,8 +26,18 @@ final class Madvise {
 
   /** Else each page that is not cached would be read with 128 KiB or more round it. */
   static void random(MemorySegment whole) {
+    advise(whole, MADV_RANDOM);
+  }
+
+  /** Has the disk begin on the pages of a range that are not cached, and does not wait. */
+  static void willNeed(MemorySegment whole, long from, long to) {
+    long page = from & -PAGE_BYTES;
+    advise(whole.asSlice(page, to - page), MADV_WILLNEED);
+  }
+
+  private static void advise(MemorySegment pages, int advice) {
     try {
-      CALL.invokeExact(whole, whole.byteSize(), MADV_RANDOM);
+      CALL.invokeExact(pages, pages.byteSize(), advice);
     } catch (Throwable e) {
       throw new IllegalStateException(e);
     }

@@ -7,12 +7,29 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.DiskFile;
 import org.nearwatch.core.io.ReadAhead;
 
-/** Java has no prefetch, so it reads a byte of each cache line, and lets nothing wait for that. */
+/**
+ * Java has no prefetch, so it reads a byte of each cache line, and lets nothing wait for that.
+ * While that often takes as long as a disk, it first asks for all the pages, which then come side
+ * by side. That costs a system call each, and so is left out while the files are cached.
+ */
 final class MappedReadAhead implements ReadAhead {
   private static final int LINE_BYTES = 64;
 
   /** Far more than a processor has under way at once. */
   private static final int MOST = 64;
+
+  /** A fetch that takes longer than this, and so much for each read, has waited for something. */
+  private static final long SLOW_NANOS = 50_000;
+
+  private static final long SLOW_NANOS_A_READ = 2000;
+
+  /** With fewer, a fetch seldom has two pages to wait for. A busy core makes far fewer slow. */
+  private static final float COLD_SHARE = 0.25f;
+
+  private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
+
+  /** Of the process's last few dozen fetches. A race only miscounts. */
+  private static float slowShare;
 
   private final @Nullable MemorySegment[] maps = new MemorySegment[MOST];
   private final long[] starts = new long[MOST];
@@ -41,6 +58,10 @@ final class MappedReadAhead implements ReadAhead {
     if (count == 0) {
       return;
     }
+    for (int i = 0; IS_LINUX && slowShare > COLD_SHARE && count > 1 && i < count; i++) {
+      Madvise.willNeed(Objects.requireNonNull(maps[i]), starts[i], ends[i]);
+    }
+    long began = System.nanoTime();
     try {
       touch();
       // The JVM throws for a page that cannot be read by the end of the next native method.
@@ -48,7 +69,12 @@ final class MappedReadAhead implements ReadAhead {
     } catch (InternalError _) {
       // The read that needs that page will say so.
     }
+    note(System.nanoTime() - began > SLOW_NANOS + SLOW_NANOS_A_READ * count);
     count = 0;
+  }
+
+  private static void note(boolean wasSlow) {
+    slowShare += ((wasSlow ? 1 : 0.001f) - slowShare) / 32;
   }
 
   /** The first lines go first, since it is finding their pages that takes longest. */

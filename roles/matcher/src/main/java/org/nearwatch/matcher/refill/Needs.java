@@ -105,6 +105,9 @@ final class Needs {
 
   private long restUntilMillis = Long.MIN_VALUE;
 
+  /** At the last review, and so ever since. Most copies are, and their queues are not looked at. */
+  private boolean wasIdle = true;
+
   Needs(int group, Engine engine, Refiller.Standing standing) {
     this.group = group;
     this.engine = engine;
@@ -114,7 +117,7 @@ final class Needs {
 
   /** Learns what the last steps have changed, and says whether anything is wanted. */
   boolean review(long nowMillis, long refillMillis) {
-    if (engine.wantCount() == 0 && isIdle()) {
+    if (wasIdle && engine.wantCount() == 0) {
       return false;
     }
     if (standing.isServed()) {
@@ -138,7 +141,8 @@ final class Needs {
         queue.deferred.removeFirstLong();
       }
     }
-    if (isIdle()) {
+    wasIdle = isIdle();
+    if (wasIdle) {
       trim();
     }
     return true;

@@ -1,5 +1,7 @@
 package org.nearwatch.matcher.refill;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -70,10 +72,11 @@ public final class Stock {
   private final StoreClient store;
   private final BodyStore bodies;
   private final BooleanSupplier mayAsk;
-  private final SortedMap<Integer, Shelf> shelves = new TreeMap<>();
+  private final Int2ObjectMap<Shelf> shelves = new Int2ObjectLinkedOpenHashMap<>();
   private final SortedMap<Integer, Supply> supplies = new TreeMap<>();
   private boolean surveying;
   private long surveys;
+  private long lookAtMillis = Long.MIN_VALUE;
   private int queued;
   private long stocked;
 
@@ -119,11 +122,11 @@ public final class Stock {
   /** Call it often. */
   public void review() {
     supplies.values().forEach(Supply::ask);
-    if (!surveying && queued < MOST_QUEUED) {
+    if (!surveying && queued < MOST_QUEUED && loop.nowMillis() >= lookAtMillis) {
       shelves.values().stream()
           .filter(shelf -> shelf.surveyedAt != shelf.durablePosition.getAsLong())
           .min(Comparator.comparingLong(shelf -> shelf.turn))
-          .ifPresent(this::survey);
+          .ifPresentOrElse(this::survey, () -> lookAtMillis = loop.nowMillis() + GATHER_MILLIS);
     }
   }
 
