@@ -28,6 +28,11 @@ public interface Hindsight {
     return this;
   }
 
+  /** The same for the first results of sleepers, which can do without it, and delay no other. */
+  default Hindsight forFirstResults() {
+    return this;
+  }
+
   /** Whether one more question is likely to be answered in time for a {@code progress}. */
   default boolean isPrompt() {
     return true;

@@ -19,6 +19,16 @@ class WakeTest {
   private Bazaar bazaar;
   private List<Long> lamps;
   private Subscription sleeper;
+  private CheckedStream stream;
+
+  @Test
+  void theFirstResultDoesNotWaitForTheWake() {
+    beginToWake(UnaryOperator.identity());
+
+    assertThat(stream.matchesSent()).isEqualTo(1);
+    assertThat(resultOnceFilled()).containsExactly(lamps.getFirst());
+    assertThat(stream.matchesSent()).isEqualTo(1);
+  }
 
   @Test
   void trapAPostThatComesMeanwhileIsInTheResult() {
@@ -55,13 +65,13 @@ class WakeTest {
     sleeper = bazaar.subscribe(/* existing= */ true);
     bazaar.await("its sleep", () -> sleeper.naps.beganBetween(0, bazaar.feed.end()));
     bazaar.delay(Role.MATCHER, Role.LOG, LOG_MILLIS);
-    var sink =
+    stream =
         new CheckedStream(
             bazaar.feed, new Trace(bazaar.world), List.of(sleeper), /* delta= */ true, 0);
     bazaar.cluster.watch(
         bazaar.gateway,
         new Watching(List.of(sleeper.key), bazaar.feed.end(), 0, /* delta= */ true, 50),
-        sink,
+        stream,
         _ -> {});
     bazaar.world.runFor(LOG_MILLIS / 2);
   }
@@ -71,6 +81,7 @@ class WakeTest {
     assertThat(bazaar.cluster.total("wakes_total")).isZero();
     long end = bazaar.feed.end();
     bazaar.await("its fill", () -> sleeper.wasFilledBetween(end, bazaar.feed.end()));
+    bazaar.await("the stream", () -> stream.progress() > end);
     return bazaar.result(sleeper);
   }
 }

@@ -67,6 +67,29 @@ final class Recalls {
     if (!waiting.containsKey(watch)) {
       waiting.put(watch, new ArrayDeque<>(1));
       recallIfDue(watch);
+      recallIfAsleep(watch);
+    }
+  }
+
+  /** A sleeper's wake and fill take two trips through the log, which a new reader is spared. */
+  private void recallIfAsleep(Request watch) {
+    SubscriptionView view =
+        watch.isRead || watch.known > 0 || watch.wasCurrent
+            ? null
+            : watch.copy.engine.view(watch.subscription);
+    if (view != null && view.isAsleep() && hindsight.forFirstResults().isPromptForAll()) {
+      Recall recall = begin(watch);
+      loop.schedule(PATIENCE_MILLIS, () -> end(watch, recall));
+      hindsight.forFirstResults().recall(question(watch, recall, view), result -> take(watch, recall, result));
+    }
+  }
+
+  private void take(Request watch, Recall recall, @Nullable DatedResult result) {
+    recall.result = result;
+    if (result == null) {
+      end(watch, recall);
+    } else if (recall.equals(next(watch))) {
+      watch.copy.relieve(watch);
     }
   }
 
@@ -158,7 +181,6 @@ final class Recalls {
     hindsight.recall(
         question,
         result -> {
-          recall.result = result;
           if (result == null && insists && !hindsight.isPrompt()) {
             loop.schedule(
                 GatewayLink.RETRY_MILLIS,
@@ -168,10 +190,8 @@ final class Recalls {
                     ask(watch, recall, question, insists);
                   }
                 });
-          } else if (result == null) {
-            end(watch, recall);
-          } else if (recall.equals(next(watch))) {
-            watch.copy.relieve(watch);
+          } else {
+            take(watch, recall, result);
           }
         });
   }

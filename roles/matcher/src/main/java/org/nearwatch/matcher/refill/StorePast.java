@@ -38,6 +38,11 @@ public final class StorePast implements Hindsight {
 
   private static final int MOST_QUEUED = 2048;
 
+  /** A crowd that wakes at once is left to its fills, which it needs in any case. */
+  private static final int MOST_FIRST_CALLS = 2;
+
+  private static final int MOST_FIRST_QUEUED = StoreProtocol.MAX_ITEMS;
+
   /** A stream stands still for an answer, and must keep within the 2 s. */
   private static final long PROMPT_MILLIS = 500;
 
@@ -75,7 +80,9 @@ public final class StorePast implements Hindsight {
   private final Store store;
   private final Supplier<Backlog> backlog;
   private final int mostCalls;
+  private final int mostQueued;
   private @Nullable StorePast reads;
+  private @Nullable StorePast firstResults;
   private final SequencedMap<Subject, Asked> queued = new LinkedHashMap<>();
 
   /** Those that the store has passed over, and those of them that it is being asked alone. */
@@ -86,10 +93,11 @@ public final class StorePast implements Hindsight {
   private boolean isDown;
 
   public StorePast(Loop loop, Store store, Supplier<Backlog> backlog) {
-    this(loop, store, backlog, MOST_CALLS);
+    this(loop, store, backlog, MOST_CALLS, MOST_QUEUED);
   }
 
-  private StorePast(Loop loop, Store store, Supplier<Backlog> backlog, int mostCalls) {
+  private StorePast(Loop loop, Store store, Supplier<Backlog> backlog, int mostCalls, int mostQueued) {
+    this.mostQueued = mostQueued;
     this.mostCalls = mostCalls;
     this.loop = loop;
     this.store = store;
@@ -111,15 +119,23 @@ public final class StorePast implements Hindsight {
 
   @Override
   public Hindsight forReads() {
-    reads = reads == null ? new StorePast(loop, store, () -> Backlog.NONE, MOST_READ_CALLS) : reads;
+    reads = reads == null ? new StorePast(loop, store, () -> Backlog.NONE, MOST_READ_CALLS, MOST_QUEUED) : reads;
     return reads;
+  }
+
+  @Override
+  public Hindsight forFirstResults() {
+    if (firstResults == null) {
+      firstResults = new StorePast(loop, store, backlog, MOST_FIRST_CALLS, MOST_FIRST_QUEUED);
+    }
+    return firstResults;
   }
 
   @Override
   public boolean isPrompt() {
     return !isDown
         && backlog.get() != Backlog.WATCHED
-        && queued.size() < MOST_QUEUED
+        && queued.size() < mostQueued
         && (queued.isEmpty()
             || loop.nowMillis() - queued.firstEntry().getValue().atMillis() < PROMPT_MILLIS);
   }
