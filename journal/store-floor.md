@@ -1,6 +1,65 @@
 # Taking a store node toward its floor
 
-**Problem.** In `market`, four store nodes took 3.9 cores before the surge, and their loops stood still for up to a second now and then.
+**Problem.** In `market`, four store nodes took 3.9 cores before the surge, and their loops stood still for up to a second now and then. At [full size](where-the-time-goes.md) twelve took 11.9.
+The aim was half of that, and a lone question in 50 µs.
 
-**The stalls** were the table of recent removes, a linked hash map of 400,000 entries. It was rebuilt on the loop when it grew and at each ageing, and all copies of a shard did so within the same second.
-Each time, asks were refused by the thousand, and fills fell from 8,000 a second to 300 for three seconds. In `ChurnBench` the longest piece of work on the loop fell from 180 ms to between 7 and 25.
+**Method.** All figures are processor time on a 32-core Xeon whose load was 60 to 400, so differences under a fifth mean little. `ChurnBench` runs one shard from empty to its steady state. A benchmark of the whole cluster ends before any
+post is gone, and so never sees the rewrites that drop those.
+
+## The stalls
+
+The table of recent removes was a linked hash map of 400,000 entries. It was rebuilt on the loop as it grew and at each ageing, by all copies of a shard within the same second. Thousands of asks were then refused,
+and in one surge fills fell from 8,000 a second to 300 for three seconds, while the matchers were only 200 to 400 ms behind. It is now a row of pages, each with a small table of its own.
+
+In `ChurnBench` the longest piece of work on the loop fell from 180 ms to between 7 and 30. In the next full run, fills and reads of sleepers waited for nothing but their matcher: a fill took about 2.2 times its lag.
+**My first guess was wrong:** I had expected them to queue behind the crowd's questions, in the store's lanes or a matcher's rounds.
+
+## Fewer rewrites
+
+A model of `market`'s lifetimes gave how often a post is written after its first checkpoint, the segments of a shard, and the disk over what is not gone.
+
+| | one machine: writes | segments | disk | ten times that: writes | segments | disk |
+|---|--:|--:|--:|--:|--:|--:|
+| As it was | 5.5 | 7.9 | 1.10 | 6.3 | 16.4 | 1.14 |
+| A quarter gone of all segments, not of each | 3.5 | 8.0 | 1.26 | 4.7 | 16.4 | 1.30 |
+| That, and tails of 53 or 96 MB for 24 | 2.9 | 7.1 | 1.22 | 3.7 | 15.4 | 1.30 |
+| Those, and a third may be gone | 2.6 | 7.1 | 1.31 | 3.0 | 15.6 | 1.41 |
+| Those tails, and no merge that only doubles | 2.0 | 11.7 | 1.28 | 2.6 | 24.9 | 1.31 |
+
+The third row was chosen. Its worst case on the disk is the old one, but **the mean is a seventh more**. The last row is no gain, since one write costs as much as about two segments cost the questions.
+Tails then came to share the heap of the copies that a node has, not of all shards. And a merge is bounded by an estimate of the heap that it needs, which is two fifths of a file of short posts.
+
+RESULTS
+
+## Overlapping the misses
+
+Java has no prefetch. `ReadAhead` reads a byte of each cache line that is about to be needed, so that nothing waits for one alone. A bad sector then raises an error at some later safepoint, which a native call forces inside the `try`.
+A search takes each stage in all segments before the next, and warms its leads in waves (`Leads`). The loop announces a tick's removes and ids first (`Foresight`).
+
+I expected a third off a question, and got a seventh: 344 µs became 293 in `QuestionBench`. Removes, adds and lookups gained about a tenth at 1.7 million posts. In a full run on the busy machine, questions cost what they had before.
+The copies from the mapped files had been a third of the profile, but these cores are slow at everything else too.
+
+## A wake asked twice
+
+A sleeper's first question says how far to wake it, and the second filled it. The fill now builds on the first answer, as [a standing survey](standing-surveys.md) does, so the second looks only at the ends of the tails.
+And a new watcher gets its first result by a recall, where it waited for two trips through the log: 272 ms at the median at full size, against 94 for a read. That spends the saved question again, except in a crowd, which is refused it.
+
+## What stands in the way
+
+**A question follows a list for each word, segment and shard**, about 55 in `QuestionBench` and 85 in the cluster. Its profile is flat: no part has over an eighth.
+One index of a shard's postings on the heap, by word and place, would end that. Its entries must name positions, which survive merges. Counted from the parts that were measured, a question would then take 140 to 190 µs:
+
+| part | µs |
+|---|--:|
+| Three words in two levels of the index, for a node or for each of four shards | 18 to 72 |
+| 30 candidates: the doc of a position, its column, row and record, and judging it | 87 |
+| Four tails | 25 |
+| Reading the question | 8 |
+
+That saves about 0.4 of the cluster's 16 cores after its upkeep, for 66 to 115 bytes of heap a post where there are now 6, and it does nothing for listings. It was not built. **50 µs is less than the candidates alone cost**,
+while each is read from a checksummed file. The stand-alone model that took 17 µs judged none.
+
+**Each copy writes its own segments.** That is a quarter of the store's time. To write once and send the file, copies would have to end their tails and drop removed posts at the same positions, and recovery assumes neither.
+
+**Each node takes the whole feed.** At full size that is 6% of the store's time, with TLS, checks and hashing, and 273 MB/s from the log. The rest of what the profile calls following the feed is the node's own shard, most of it the filters of ids in 30 segments.
+A log node could blank the other shards' records, as it does for outlines. But a reader that takes on a second copy would then have to start again, and a wrong mask would lose posts in silence.
