@@ -29,7 +29,7 @@ public interface Hindsight {
   }
 
   /** The same for the first results of sleepers, which can do without it, and delay no other. */
-  default Hindsight forFirstResults() {
+  default Hindsight forPreviews() {
     return this;
   }
 

@@ -30,9 +30,6 @@ final class Recalls {
   /** No stream stands at a cut for longer. */
   private static final long PATIENCE_MILLIS = 1300;
 
-  /** For each copy. A crowd that wakes at once would double the store's work, and delay reads. */
-  private static final int MOST_PREVIEWS = 4;
-
   /** A result as of the end of a tick. */
   static final class Recall {
     final long tick;
@@ -55,8 +52,6 @@ final class Recalls {
   /** The watches that have not had their present result since they began to wait. */
   private final Map<Request, ArrayDeque<Recall>> waiting = new LinkedHashMap<>();
 
-  private int previews;
-
   Recalls(Loop loop, Hindsight hindsight) {
     this.loop = loop;
     this.hindsight = hindsight;
@@ -67,29 +62,6 @@ final class Recalls {
     if (!waiting.containsKey(watch)) {
       waiting.put(watch, new ArrayDeque<>(1));
       recallIfDue(watch);
-      recallIfAsleep(watch);
-    }
-  }
-
-  /** A sleeper's wake and fill take two trips through the log, which a new reader is spared. */
-  private void recallIfAsleep(Request watch) {
-    SubscriptionView view =
-        watch.isRead || watch.known > 0 || watch.wasCurrent
-            ? null
-            : watch.copy.engine.view(watch.subscription);
-    if (view != null && view.isAsleep() && hindsight.forFirstResults().isPromptForAll()) {
-      Recall recall = begin(watch);
-      loop.schedule(PATIENCE_MILLIS, () -> end(watch, recall));
-      hindsight.forFirstResults().recall(question(watch, recall, view), result -> take(watch, recall, result));
-    }
-  }
-
-  private void take(Request watch, Recall recall, @Nullable DatedResult result) {
-    recall.result = result;
-    if (result == null) {
-      end(watch, recall);
-    } else if (recall.equals(next(watch))) {
-      watch.copy.relieve(watch);
     }
   }
 
@@ -181,6 +153,7 @@ final class Recalls {
     hindsight.recall(
         question,
         result -> {
+          recall.result = result;
           if (result == null && insists && !hindsight.isPrompt()) {
             loop.schedule(
                 GatewayLink.RETRY_MILLIS,
@@ -190,8 +163,10 @@ final class Recalls {
                     ask(watch, recall, question, insists);
                   }
                 });
-          } else {
-            take(watch, recall, result);
+          } else if (result == null) {
+            end(watch, recall);
+          } else if (recall.equals(next(watch))) {
+            watch.copy.relieve(watch);
           }
         });
   }
@@ -223,23 +198,21 @@ final class Recalls {
    * its wake and its fill each go through the log. The watch must be linked already.
    */
   void preview(Request watch) {
-    if (watch.isRead || watch.known > 0 || watch.wasPreviewed || previews == MOST_PREVIEWS) {
+    if (watch.isRead || watch.known > 0 || watch.wasPreviewed) {
       return;
     }
     Want want = watch.copy.engine.want(watch.subscription);
-    if (want == null || !want.isAsleep() || !hindsight.forReads().isPrompt()) {
+    if (want == null || !want.isAsleep() || !hindsight.forPreviews().isPromptForAll()) {
       return;
     }
     watch.wasPreviewed = true;
-    previews++;
     Recall recall = begin(watch);
     SubscriptionView view = Objects.requireNonNull(watch.copy.engine.view(watch.subscription));
     hindsight
-        .forReads()
+        .forPreviews()
         .recall(
             question(watch, recall, view),
             result -> {
-              previews--;
               recall.result = result;
               if (result == null) {
                 end(watch, recall);

@@ -39,9 +39,9 @@ public final class StorePast implements Hindsight {
   private static final int MOST_QUEUED = 2048;
 
   /** A crowd that wakes at once is left to its fills, which it needs in any case. */
-  private static final int MOST_FIRST_CALLS = 2;
+  private static final int MOST_PREVIEW_CALLS = 2;
 
-  private static final int MOST_FIRST_QUEUED = StoreProtocol.MAX_ITEMS;
+  private static final int MOST_PREVIEWS_QUEUED = StoreProtocol.MAX_ITEMS;
 
   /** A stream stands still for an answer, and must keep within the 2 s. */
   private static final long PROMPT_MILLIS = 500;
@@ -82,7 +82,7 @@ public final class StorePast implements Hindsight {
   private final int mostCalls;
   private final int mostQueued;
   private @Nullable StorePast reads;
-  private @Nullable StorePast firstResults;
+  private @Nullable StorePast previews;
   private final SequencedMap<Subject, Asked> queued = new LinkedHashMap<>();
 
   /** Those that the store has passed over, and those of them that it is being asked alone. */
@@ -124,11 +124,11 @@ public final class StorePast implements Hindsight {
   }
 
   @Override
-  public Hindsight forFirstResults() {
-    if (firstResults == null) {
-      firstResults = new StorePast(loop, store, backlog, MOST_FIRST_CALLS, MOST_FIRST_QUEUED);
+  public Hindsight forPreviews() {
+    if (previews == null) {
+      previews = new StorePast(loop, store, backlog, MOST_PREVIEW_CALLS, MOST_PREVIEWS_QUEUED);
     }
-    return firstResults;
+    return previews;
   }
 
   @Override
