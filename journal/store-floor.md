@@ -39,10 +39,13 @@ A search takes each stage in all segments before the next, and warms its leads i
 I expected a third off a question, and got a seventh: 344 µs became 293 in `QuestionBench`. Removes, adds and lookups gained about a tenth at 1.7 million posts. In a full run on the busy machine, questions cost what they had before.
 The copies from the mapped files had been a third of the profile, but these cores are slow at everything else too.
 
+**From a cold disk** the same waves gain more. While a quarter of the fetches are slow, the pages are first asked for with `madvise`. With `QuestionBench`'s files dropped from the cache, the first 300 questions were each blocked
+for 7.9 and 6.9 ms before, and for 2.5 and 2.6 after. They slept 44 times, not 132. At full size the files did not fit into memory, and a mass wake made 64,000 such faults a second.
+
 ## A wake asked twice
 
 A sleeper's first question says how far to wake it, and the second filled it. The fill now builds on the first answer, as [a standing survey](standing-surveys.md) does, so the second looks only at the ends of the tails.
-And a new watcher gets its first result by a recall, where it waited for two trips through the log: 272 ms at the median at full size, against 94 for a read. That spends the saved question again, except in a crowd, which is refused it.
+A new watcher's first result by a recall spends the saved question again, except in a crowd, which is refused it.
 
 ## What stands in the way
 
