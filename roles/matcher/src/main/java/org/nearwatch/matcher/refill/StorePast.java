@@ -96,7 +96,8 @@ public final class StorePast implements Hindsight {
     this(loop, store, backlog, MOST_CALLS, MOST_QUEUED);
   }
 
-  private StorePast(Loop loop, Store store, Supplier<Backlog> backlog, int mostCalls, int mostQueued) {
+  private StorePast(
+      Loop loop, Store store, Supplier<Backlog> backlog, int mostCalls, int mostQueued) {
     this.mostQueued = mostQueued;
     this.mostCalls = mostCalls;
     this.loop = loop;
@@ -119,7 +120,10 @@ public final class StorePast implements Hindsight {
 
   @Override
   public Hindsight forReads() {
-    reads = reads == null ? new StorePast(loop, store, () -> Backlog.NONE, MOST_READ_CALLS, MOST_QUEUED) : reads;
+    reads =
+        reads == null
+            ? new StorePast(loop, store, () -> Backlog.NONE, MOST_READ_CALLS, MOST_QUEUED)
+            : reads;
     return reads;
   }
 
