@@ -28,6 +28,9 @@ final class Balance {
   /** The refilling after a hotspot's jump passes by itself, and a split would pause both copies. */
   private static final long BURST_MILLIS = 8_000;
 
+  /** Among many matchers a split pauses few of the watchers, so it waits less. */
+  private static final long LEAST_BURST_MILLIS = 2_000;
+
   /** A copy that came less than this long ago has not shown its load yet. */
   private static final long REST_MILLIS = 30_000;
 
@@ -47,10 +50,14 @@ final class Balance {
    * does, so a matcher with time to spare first sits out the refilling that follows a hotspot's
    * jump.
    */
-  boolean needsSplits(PlannedMatcher matcher, long now) {
+  boolean needsSplits(Layout layout, PlannedMatcher matcher, long now) {
     Long since = troubles.overloadedSince(matcher);
-    return since != null
-        && (now - since >= BURST_MILLIS || matcher.behind || matcher.load > AT_EASE);
+    double wait = Math.max(LEAST_BURST_MILLIS, layout.grain * BURST_MILLIS);
+    return since != null && (now - since >= wait || !isAtEase(matcher));
+  }
+
+  private static boolean isAtEase(PlannedMatcher matcher) {
+    return !matcher.behind && matcher.load <= AT_EASE;
   }
 
   /** Moves groups. An overloaded matcher would rather have its {@code tooHeavy} ones split. */
@@ -82,6 +89,8 @@ final class Balance {
     boolean overloaded = troubles.isOverloaded(layout, from);
     boolean giving = starving && from.excess() > 0;
     boolean splitting = overloaded && from.groups.stream().anyMatch(tooHeavy);
+    // The sooner that its split comes, the less it should give away cold groups meanwhile.
+    double splitTolls = isAtEase(from) && !from.drowning && !layout.growing ? 1 / layout.grain : 1;
     Move best = null;
     for (PlannedGroup group : from.groups) {
       boolean turn = from.outgoing == 0 && layout.fetches < MOST_FETCHES_FOR_A_PARTING;
@@ -97,7 +106,7 @@ final class Balance {
             (from.drowning && to.congested)
                 ? to.drowning
                 : !to.isCalm() || (layout.rescuing && !from.behind);
-        int tolls = (lagging ? 1 : 0) + (resting ? 1 : 0) + (splitting ? 1 : 0);
+        double tolls = (lagging ? 1 : 0) + (resting ? 1 : 0) + (splitting ? splitTolls : 0);
         int liking = layout.liking(group, to);
         // Nobody waits for a parting, so it takes its turn. Hundreds at once would stall a load.
         double parted = liking >= 0 && to.incoming == 0 ? crowding : 0;
@@ -108,7 +117,7 @@ final class Balance {
         // Neighbours are no reason to overfill a matcher, which would have to pass something on.
         boolean fits = Score.work(layout, to, group.load) <= Troubles.SETTLED;
         int joined = (fits ? liking : Math.min(0, liking)) - liked;
-        double merit = gain / group.bulk() * StrictMath.pow(layout.rules.affinity(), joined);
+        double merit = gain / group.effort(layout.grain) * StrictMath.pow(layout.rules.affinity(), joined);
         if (gain > 0 && (best == null || merit > best.merit())) {
           best = new Move(group, to, merit);
         }

@@ -100,6 +100,14 @@ final class PlannedGroup {
     return size() + watched() + FIXED_BULK;
   }
 
+  /**
+   * The same for choosing a move. Among many matchers a small one's summary and replay are much of
+   * a set of routers' work, and it does little for a share.
+   */
+  double effort(double grain) {
+    return size() + watched() + FIXED_BULK / grain;
+  }
+
   /** Whether no copy is loading, moving or silent. Only then may the group be retired. */
   boolean isSettled() {
     return !touched
