@@ -40,3 +40,15 @@ A newcomer is open to the world until its first box arrives, and 1.6% of posts m
 Age matters more than anything that the planner does. At 40 million, fan-out is 40 a minute after loading, 22 after two, and 15 after four.
 
 Nothing here has run on 300 real matchers.
+
+## Counted work, and longer runs
+
+That was written before 0.4.0's [real runs](300-matchers-0.4.md), which gave 1.40 with 1,007 moves. The planner was following fitted prices and speeds, which at a twentieth of a core measure cold caches. Four things then changed together:
+
+- Below a mean of 0.1 cores only counted work is evened out. The prices keep their fitted scale, so loads are still in cores.
+- The band narrows with the matchers, from 0.15 to 0.10. A quick trial of 0.08 had needed 201 moves a jump.
+- Among hundreds, a light matcher is filled only below half of its share. It is the next jump's receiver anyway.
+- Runs of neighbours are twice as long among 300. In [a model](routing-newcomers.md) that takes 1.5 off fan-out, and raises the busiest matcher after a jump from 2.3 to 2.5 times the mean. Runs of eight would raise it to 3.6.
+
+[The real run](300-matchers-0.6.md) then gave 1.26 with 659 moves. So splits now wait 2 s among many matchers and not 8, a matcher that awaits one keeps its cold groups, and a move's fixed price grows with the matchers.
+

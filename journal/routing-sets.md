@@ -3,7 +3,7 @@
 ## The problem
 
 The last run on [300 matchers](../docs/performance.md#forty-million-subscriptions) failed its gate just after loading, settled at a fan-out of 26, and used 31 cores
-on matchers. Three causes lie between matchers and routers. None of what follows has been run on that many machines.
+on matchers. Three causes lie between matchers and routers. What follows was written before [the next run](300-matchers-0.6.md), but for the last section.
 
 ## Boxes in time
 
@@ -73,6 +73,23 @@ The load ends at 0 s, and posts then rise at once. These are their last lines:
 So sets take twice the boxes for less of a router's time. But ten seconds after the load even they leave the routers over their limit, mostly for sending, and one pool was not simulated that far.
 That shows no gain for the gate, and the failed run has not been reproduced. **Sets therefore stay off.** Next, run the first and the last to 120 s. If both fall behind, the remedy is fewer bytes for young subscriptions, and not less upkeep.
 
-## Not done
+## Sets became the default
 
-The planner was not changed. Longer runs of neighbours, fixed prices and a narrower band each need several such simulations, and the first [raised the peak](placement-packing.md#neighbours-together-were-the-peak) before.
+The simulations were never finished, and the simulator still does not reproduce the failed run. The choice was made by arithmetic. Just after a load nearly every post goes to every matcher, which is 2.7 GB a second, and a router had managed 87 MB.
+More routers of one pool do not help, since each applies every box. With sets they do, so the real run had 28. It refused nothing, and its routers used 0.51 of a core each in the first 22 s. One pool of 28 was not run, so the sets' own part in that is unknown.
+
+Two things changed with it. A hash alone would give the largest of eight sets about a quarter more matchers than the mean, so each set now has a quota. And a set of four in three zones would lose half of its routers with one zone, so there a set has six.
+
+## Ten times the posts
+
+| Limit | State |
+|---|---|
+| Checkpoints came every 8 million positions, which would be 13 s | Removed. The period grows with the matchers, since each replays a smaller part of the feed |
+| Retry keys last 16 million positions, which would be 26 s | Stays. It is memory, at 34 bytes a position, and a late retry gets 412 and is not stored twice. The leader could widen the window by the rate, but it does not know the other nodes' heaps, and a new leader would narrow it again. Set `retry_window_positions` to 80 million |
+| Anchors' counts halve every 2 million positions | Stays. It is a sample's size, which is as good at any rate |
+| Routers' bytes | Steady fan-out falls as posts outgrow the churn. Each set must look up every post, at about 6 µs, so a set needs 8 routers or more. Give `router_sets` by hand |
+| Each set reads the whole feed, 77 MB a second | Needs links of 10 Gbit/s, or routers that pass ticks on to the other sets |
+| Frames to gateways grow with matchers times gateways | Send bare positions less often, and later through relays |
+| With a store, each node reads the whole feed | Send each only its shards |
+
+None of these was run at that rate.
