@@ -56,7 +56,7 @@ Keeping a group's copies in one set would save about 3 cores (computed), but wou
 
 **Balance.** Settled windows had 1.12 to 1.21. But 20 of the 35 were over 1.2, most of them within 30 s of a jump or 25 s of the surge. The planner's log shows why mending took so long:
 
-- Hot groups were split only after 8 s. Their pieces were still too heavy, since each is probed by most of the hot posts, and they waited another 8 s. One matcher had twice its share for 23 s.
+- Hot groups were split only after 8 s. Their pieces were still too heavy, since each is probed by most of the hot posts, and they waited another 8 s. One matcher had 1.5 to 2.7 times its share for most of 23 s.
 - Meanwhile it gave away its cold groups.
 - Moves were chosen by their gain for each subscription, which favours the chips of earlier hotspots. Of 373 moves whose load the log shows, 144 took 4% of a share or less.
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Setting;
@@ -98,6 +99,26 @@ class BalanceTest {
     rig.run(120);
 
     assertThat(rig.steps(Step.AddCopy.class)).isEmpty();
+  }
+
+  @Test
+  void amongManyMatchersAHotGroupIsSplitSoonAndItsColdNeighboursStay() {
+    Rig rig = new Rig(100, 100, 6);
+    rig.blockSize = 600;
+    rig.loadOfBlock = _ -> EVEN / 20;
+    rig.run(180);
+    int hot = rig.plan.lanes().getFirst().groups().get(300);
+    Set<Integer> blocks = Set.copyOf(rig.blocksOf(hot));
+    Set<String> holders = Set.copyOf(rig.plan.groups().get(hot).matchers());
+    double more = 0.8 * rig.meanLoad() / blocks.size();
+    rig.steps.clear();
+
+    rig.loadOfBlock = block -> EVEN / 20 + (blocks.contains(block) ? more : 0);
+
+    rig.await(5, "a split", () -> !rig.steps(Step.SplitGroup.class).isEmpty());
+    assertThat(rig.steps(Step.AddCopy.class)).isEmpty();
+    rig.await(
+        8, "balance", () -> holders.stream().allMatch(m -> rig.load(m) < 1.2 * rig.meanLoad()));
   }
 
   private static double shareBesideANeighbour(Rig rig) {
