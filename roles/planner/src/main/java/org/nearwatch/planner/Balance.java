@@ -117,7 +117,8 @@ final class Balance {
         // Neighbours are no reason to overfill a matcher, which would have to pass something on.
         boolean fits = Score.work(layout, to, group.load) <= Troubles.SETTLED;
         int joined = (fits ? liking : Math.min(0, liking)) - liked;
-        double merit = gain / group.effort(layout.grain) * StrictMath.pow(layout.rules.affinity(), joined);
+        double merit =
+            gain / group.effort(layout.grain) * StrictMath.pow(layout.rules.affinity(), joined);
         if (gain > 0 && (best == null || merit > best.merit())) {
           best = new Move(group, to, merit);
         }

@@ -236,7 +236,9 @@ public final class Planner {
       asks = splitting.run(layout, group -> group.lane == 0, _ -> false, now);
     } else if (!plan.paused()) {
       balance.run(layout, group -> splitting.isTooHeavy(layout, group), now);
-      asks = splitting.run(layout, _ -> true, matcher -> balance.needsSplits(layout, matcher, now), now);
+      asks =
+          splitting.run(
+              layout, _ -> true, matcher -> balance.needsSplits(layout, matcher, now), now);
       EmptyGroups.addMissing(layout);
       annexing.run(layout, now);
       merging.run(layout, now);

@@ -45,7 +45,9 @@ final class SimCluster {
     for (int i = 0; i < matcherCount; i++) {
       matchers.add(new SimMatcher("matcher-%04d".formatted(i), now));
     }
-    for (int i = 0; i < Math.min(pool.getParallelism(), Math.ceilDiv(routersFor(matcherCount), COPIES)); i++) {
+    for (int i = 0;
+        i < Math.min(pool.getParallelism(), Math.ceilDiv(routersFor(matcherCount), COPIES));
+        i++) {
       routers.add(new SimRouter(routerLoad.routers / routerLoad.sets));
     }
   }
