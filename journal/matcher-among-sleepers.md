@@ -77,6 +77,8 @@ The longest pause stayed at 50 to 90 ms. Both take room that a full matcher has 
 
 **An idle matcher** with 20,000 subscriptions and 2,000 posts a second took 36 ms a second on its loop, at 80 wake-ups. Engines had 4, sockets and waiting about 9, and all timers 6. No other item had over 2.
 As [before](routing-sets.md#an-idle-matcher), what is left is cold code for each tick.
+One of 300 real matchers, in 178 samples, spent 6% in its engine, 16% on frames to gateways, 10% on boxes and 8% on looking for a checkpoint that was due. That look now comes twice a second unless something presses,
+and each tick's way has loops in place of streams, which were about 7% of the small matcher.
 
 ## What stands in the way
 

@@ -117,7 +117,12 @@ final class Pool {
 
   /** Whether any router is passing on the feed. */
   boolean isServed() {
-    return links.stream().anyMatch(link -> link.isHeard(0));
+    for (RouterLink link : links) {
+      if (link.isHeard(0)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether any router runs, though it may not hear the feed. */

@@ -78,7 +78,8 @@ final class Publisher {
    * @return whether any order was due
    */
   boolean serveNextOrder() {
-    Order first = orders.stream().filter(Order::isDue).findFirst().orElse(null);
+    Order first =
+        orders.isEmpty() ? null : orders.stream().filter(Order::isDue).findFirst().orElse(null);
     if (first == null) {
       return false;
     }

@@ -1,5 +1,6 @@
 package org.nearwatch.routing;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -20,6 +21,9 @@ import org.nearwatch.routing.RouteProtocol.Request;
 /**
  * Feeds a matcher's copies. It asks the routers for ticks, keeps their summaries narrow, and hands
  * the listener the feed a step at a time. Confined to its loop.
+ *
+ * <p>What runs for each tick has no streams. A matcher with little to do finds their code in no
+ * cache. See journal/matcher-among-sleepers.md.
  */
 public final class RouteClient {
   /**
@@ -262,11 +266,20 @@ public final class RouteClient {
     owedThroughTick = front.tick;
     owedTicks = CATCH_UP_PACE * takeStep(front);
     // While the foremost copies wait for a tick, the leader is one that replays.
-    if (routes.values().stream().allMatch(route -> route.tick <= step.tick())) {
+    if (!hasRoutePast(step.tick())) {
       lagMillis = loop.wallMillis() - step.wallMillis();
       steppedAtMillis = loop.nowMillis();
     }
     letOthersGain();
+  }
+
+  private boolean hasRoutePast(long tick) {
+    for (ClientRoute route : routes.values()) {
+      if (route.tick > tick) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
@@ -297,7 +310,12 @@ public final class RouteClient {
     List<ClientRoute> moving = NextStep.companions(leader, routes.values());
     NextStep stride = NextStep.of(moving, stepPicks(moving));
     TickMessage first = stride.tickMessages().getFirst();
-    List<ClientRoute> astray = moving.stream().filter(route -> !continues(first, route)).toList();
+    List<ClientRoute> astray = new ArrayList<>(0);
+    for (ClientRoute route : moving) {
+      if (!continues(first, route)) {
+        astray.add(route);
+      }
+    }
     if (!astray.isEmpty()) {
       astray.forEach(this::trimmed);
       return 1;
@@ -314,7 +332,10 @@ public final class RouteClient {
     listener.onStep(step);
     step.end();
     if (leader.caughtUp) {
-      int picks = stride.tickMessages().stream().mapToInt(TickMessage::pickCount).sum();
+      int picks = 0;
+      for (TickMessage each : stride.tickMessages()) {
+        picks += each.pickCount();
+      }
       stepSize.took(picks, loop.nowNanos() - beganNanos);
     }
     for (Step planned : stride.tickMessages().getLast().steps) {
@@ -342,8 +363,10 @@ public final class RouteClient {
 
   /** Routes that are behind get a share of a long step, so that they do not delay live ones. */
   private int stepPicks(List<ClientRoute> moving) {
-    if (moving.stream().anyMatch(route -> route.caughtUp)) {
-      return stepSize.picks();
+    for (ClientRoute route : moving) {
+      if (route.caughtUp) {
+        return stepSize.picks();
+      }
     }
     return Math.max(LEAST_STEP_PICKS, StepSize.MOST_PICKS / routes.size() * moving.size());
   }

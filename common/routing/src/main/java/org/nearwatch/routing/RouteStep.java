@@ -72,10 +72,14 @@ public final class RouteStep {
 
   /** How many further ticks have come for these copies, and wait for their next steps. */
   public int ticksWaiting() {
-    return (int)
-        routes.getFirst().awaited.stream()
-            .takeWhile(each -> each.ask().tickMessage != null)
-            .count();
+    int waiting = 0;
+    for (ClientRoute.Awaited each : routes.getFirst().awaited) {
+      if (each.ask().tickMessage == null) {
+        break;
+      }
+      waiting++;
+    }
+    return waiting;
   }
 
   private Phrases keywords() {

@@ -7,7 +7,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.RoleHeap;
 
@@ -95,8 +94,14 @@ final class Window {
 
   /** Frees the room of the ticks that have been taken, and gives it to the shelved ones. */
   private void unshelve() {
-    admitted.removeIf(ask -> !ask.isAwaited());
-    admittedBytes = admitted.stream().mapToLong(ask -> ask.bytes).sum();
+    admittedBytes = 0;
+    for (int i = admitted.size() - 1; i >= 0; i--) {
+      if (admitted.get(i).isAwaited()) {
+        admittedBytes += admitted.get(i).bytes;
+      } else {
+        admitted.remove(i);
+      }
+    }
     for (Iterator<Ask> asks = shelved.iterator(); asks.hasNext(); ) {
       Ask ask = asks.next();
       if (!ask.isAwaited()) {
@@ -111,31 +116,49 @@ final class Window {
   /** Asks for each tick that has come into a window, once for all the copies that need it. */
   void fill(Collection<ClientRoute> all) {
     unshelve();
-    List<ClientRoute> wanting = new ArrayList<>(all);
-    wanting.removeIf(route -> route.tick == ClientRoute.UNKNOWN);
+    List<ClientRoute> wanting = new ArrayList<>(all.size());
     long front = -1;
-    for (ClientRoute route : wanting) {
-      front = Math.max(front, route.tick);
+    for (ClientRoute route : all) {
+      if (route.tick != ClientRoute.UNKNOWN) {
+        wanting.add(route);
+        front = Math.max(front, route.tick);
+      }
     }
     hasKeptUp =
         hasKeptUp || (isLive(front) && awaited(wanting).isEmpty() && !isLoading.getAsBoolean());
     long liveFrom = hasKeptUp ? front - RouteProtocol.LIVE_TICKS : Long.MAX_VALUE;
-    List<ClientRoute> behind = new ArrayList<>(wanting);
-    behind.removeIf(route -> route.tick >= liveFrom);
-    long rear = behind.isEmpty() ? 0 : choosePass(behind, wanting);
-    int ticks = ticks();
-    Predicate<ClientRoute> isFull =
-        route -> route.askedThrough() >= (route.tick >= liveFrom ? route.tick : rear) + ticks;
-    wanting.removeIf(isFull);
-    List<ClientRoute> previous = List.of();
-    while (!wanting.isEmpty()) {
-      long tick = 1 + wanting.stream().mapToLong(ClientRoute::askedThrough).min().orElseThrow();
-      List<ClientRoute> routes =
-          wanting.stream().filter(route -> route.askedThrough() < tick).toList();
-      previous = routes.equals(previous) ? previous : routes;
-      ask(tick, previous);
-      wanting.removeIf(isFull);
+    List<ClientRoute> behind = new ArrayList<>(0);
+    for (ClientRoute route : wanting) {
+      if (route.tick < liveFrom) {
+        behind.add(route);
+      }
     }
+    long rear = behind.isEmpty() ? 0 : choosePass(behind, wanting);
+    List<ClientRoute> previous = List.of();
+    List<ClientRoute> routes = nextAskers(wanting, liveFrom, rear);
+    while (!routes.isEmpty()) {
+      previous = routes.equals(previous) ? previous : routes;
+      ask(1 + routes.getFirst().askedThrough(), previous);
+      routes = nextAskers(wanting, liveFrom, rear);
+    }
+  }
+
+  /** Of the routes whose windows are not full, those that have asked for least. */
+  private List<ClientRoute> nextAskers(List<ClientRoute> wanting, long liveFrom, long rear) {
+    int ticks = ticks();
+    long least = Long.MAX_VALUE;
+    List<ClientRoute> askers = new ArrayList<>(0);
+    for (ClientRoute route : wanting) {
+      long through = route.askedThrough();
+      if (through <= least && through < (route.tick >= liveFrom ? route.tick : rear) + ticks) {
+        if (through < least) {
+          least = through;
+          askers.clear();
+        }
+        askers.add(route);
+      }
+    }
+    return askers;
   }
 
   /** Takes those that must wait for the next pass from the others, and says where this one is. */

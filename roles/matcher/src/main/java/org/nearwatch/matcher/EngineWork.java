@@ -1,6 +1,5 @@
 package org.nearwatch.matcher;
 
-import java.util.Arrays;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import org.nearwatch.core.cluster.NodeStatus;
@@ -77,7 +76,10 @@ final class EngineWork {
     nanos += loop.nowNanos();
     cpuNanos += loop.cpuNanos();
     meter.ran(cpuNanos, nanos);
-    long sum = Arrays.stream(engineNanos).sum();
+    long sum = 0;
+    for (long each : engineNanos) {
+      sum += each;
+    }
     lastEngineNanos = (long) ((double) sum * (double) cpuNanos / (double) Math.max(1, nanos));
     double share = (double) cpuNanos / (double) Math.max(1, Math.max(nanos, sum));
     for (int i = 0; i < step.copies(); i++) {

@@ -427,14 +427,15 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   /** It runs on a timer, since a route can catch up with a resting feed and take no step. */
   private void review() {
     sheet.waited(isHeld() ? REVIEW_MILLIS : 0);
-    boolean cannotStep = !routes.isServed() || isHeld();
+    boolean isServed = routes.isServed();
+    boolean cannotStep = !isServed || isHeld();
     for (Copy copy : running()) {
       // Its router refuses it only with the next tick, which a resting feed does not make.
       if (losses.isLost(copy.position)) {
         onTrimmed(copy.group);
         continue;
       }
-      if (routes.isServed() && routes.isCaughtUp(copy.group)) {
+      if (isServed && routes.isCaughtUp(copy.group)) {
         copy.currentAtMillis = loop.nowMillis();
         copy.caughtUp = true;
       }
@@ -459,7 +460,9 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   }
 
   private List<Copy> running() {
-    return copies.all().stream().filter(Copy::isRunning).toList();
+    List<Copy> running = copies.all();
+    running.removeIf(copy -> !copy.isRunning());
+    return running;
   }
 
   boolean hasRoom() {

@@ -10,6 +10,7 @@ import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.delivery.Bodies;
 import org.nearwatch.matcher.copy.Copies;
 import org.nearwatch.matcher.copy.Copy;
+import org.nearwatch.matcher.disk.BodyStore;
 import org.nearwatch.matcher.disk.CopySnapshot;
 import org.nearwatch.matcher.disk.GroupCheckpoint;
 import org.nearwatch.matcher.disk.Storage;
@@ -28,6 +29,11 @@ public final class Checkpointer {
   /** A new copy waits this long for its first checkpoint, and a held feed for the first of all. */
   private static final long LONGEST_POLL_MILLIS = 100;
 
+  /** So a turn is late by a hundredth of a period, or by half a second. */
+  private static final int LOOKS_A_PERIOD = 100;
+
+  private static final int MOST_POLLS_A_LOOK = 5;
+
   /** Each try holds the loop for a snapshot, which a full disk then throws away. */
   private static final long RETRY_MILLIS = 1000;
 
@@ -45,6 +51,9 @@ public final class Checkpointer {
   private final Reclaimer reclaimer;
   private WireWriter buffer = new WireWriter();
   private final Bodies bodies;
+  private final long pollsALook;
+  private int quietPolls;
+  private long reviewedAtBytes;
   private boolean saving;
 
   /** The checkpoint under way brings its own bodies. */
@@ -71,11 +80,39 @@ public final class Checkpointer {
     turns = new Turns(self, periodMillis);
     this.plan = plan;
     this.reclaimer = reclaimer;
-    loop.every(Math.min(periodMillis, LONGEST_POLL_MILLIS), this::review);
+    pollsALook = Math.min(MOST_POLLS_A_LOOK, periodMillis / LOOKS_A_PERIOD / LONGEST_POLL_MILLIS);
+    loop.every(Math.min(periodMillis, LONGEST_POLL_MILLIS), this::poll);
+  }
+
+  /** A look at all turns is a good part of what an idle matcher does, and most find none due. */
+  private void poll() {
+    if (++quietPolls >= pollsALook || isPressed()) {
+      review();
+    } else {
+      reclaimer.review(!gathering);
+    }
+  }
+
+  private boolean isPressed() {
+    BodyStore store = storage.bodies();
+    if (storage.isFailing()
+        || reclaimer.isBehind()
+        || store.storedBytes() - reviewedAtBytes > reclaimer.periodBytes() / LOOKS_A_PERIOD) {
+      return true;
+    }
+    for (Copy copy : copies.all()) {
+      if (!copy.hasOwnCheckpoint
+          || copy.isStranded()
+          || store.hasShedAfter(copy.durablePosition)) {
+        return true;
+      }
+    }
+    return reclaimer.isShedding();
   }
 
   private void review() {
-
+    quietPolls = 0;
+    reviewedAtBytes = storage.bodies().storedBytes();
     List<Copy> shed =
         copies.aheadOfBasis().stream()
             .filter(copy -> copy.engine != null)
