@@ -101,9 +101,7 @@ public final class Checkpointer {
       return true;
     }
     for (Copy copy : copies.all()) {
-      if (!copy.hasOwnCheckpoint
-          || copy.isStranded()
-          || store.hasShedAfter(copy.durablePosition)) {
+      if (!copy.hasOwnCheckpoint || copy.isStranded() || store.hasShedAfter(copy.durablePosition)) {
         return true;
       }
     }
