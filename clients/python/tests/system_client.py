@@ -89,6 +89,13 @@ class OnARealServer(unittest.TestCase):
         last = next(each for each in watch if isinstance(each, Result) and each.position >= positions[-1])
         self.assertEqual(last.matches, client.read(search)["matches"])
         self.assertEqual([match["id"] for match in last.matches], ["p3999", "p3998", "p3997"])
+        paused = client.read(search)
+        paused["paused"], paused["lat"] = True, 1
+        client.resubscribe(search, paused)
+        moved = next(each for each in watch if isinstance(each, Result))
+        self.assertEqual(moved.matches, client.read(search)["matches"])
+        self.assertLess(moved.matches[0]["distance_m"], last.matches[0]["distance_m"])
+        self.assertEqual(client.read(search)["data_json"], '{"row":7}')
         client.unsubscribe(search)
         self.assertEqual(list(watch)[-1], Ended(search, "unsubscribed"))
 

@@ -25,6 +25,7 @@ WRITES: dict[str, Callable[[Nearwatch, str], Future[Receipt]]] = {
     "putUnder": put_under,
     "withdraw": lambda client, id: client.later.withdraw(id),
     "subscribe": lambda client, key: client.later.subscribe(key=key, lat=1, lon=2, keywords=["bike"], k=3),
+    "resubscribe": lambda client, id: client.later.resubscribe(id, {"lat": 1, "lon": 2, "k": 3}),
     "unsubscribe": lambda client, id: client.later.unsubscribe(id),
     "price": lambda client, n: client.later.put("a", lat=1, lon=2, attributes={"price": float(n)}),
     "data": lambda client, n: client.later.post(lat=1, lon=2, text="bike", data=[float(n)]),

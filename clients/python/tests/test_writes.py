@@ -71,7 +71,7 @@ class Writes(unittest.TestCase):
         fields: list[dict[str, Any]] = [
             *({"data": bad} for bad in [{1, 2}, b"x", {1: 2}, Decimal("NaN"), naive, endless]),
             *({"data_json": bad} for bad in ['1, "op": "withdraw"', "NaN", "", None]),
-            {"data": 1, "data_json": "1"},
+            {"data": 2, "data_json": "1"},
         ]
         for bad in fields:
             with self.subTest(bad), self.assertRaises(NearwatchError) as raised:

@@ -67,6 +67,14 @@ class Writes(PostWrites[T]):
     def subscribe(self, *, key: str | None = None, **subscription: Unpack[Subscription]) -> T:
         return self._write({**subscription, "op": "subscribe", "key": _or_random(key)})
 
+    def resubscribe(self, id: str, subscription: Subscription, *, key: str | None = None) -> T:
+        """Puts another search in a subscription's place. Its id, read tokens and watches go on.
+
+        A field that is left out is gone, except for `owner`. So change what `read` or `subscriptions` gave.
+        """
+        fields = {name: value for name, value in subscription.items() if name not in ("since", "position", "matches")}
+        return self._write({**fields, "op": "resubscribe", "id": id, "key": _or_random(key)})
+
     def unsubscribe(self, id: str) -> T:
         return self._write({"op": "unsubscribe", "id": id})
 
@@ -152,7 +160,7 @@ class Nearwatch(Writes[Receipt]):
         op = write["op"]
         line = Line(
             json=b"",
-            post_id=None if op.endswith("subscribe") else str(write["id"]),
+            target=None if op in ("subscribe", "unsubscribe") else str(write["id"]),
             frees_room=op in ("unsubscribe", "withdraw"),
             fence=write.get("fence"),
         )

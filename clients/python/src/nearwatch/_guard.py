@@ -32,8 +32,8 @@ class Line:
     """A write, from the call to its outcome."""
 
     json: bytes
-    post_id: str | None
-    """Of a post, a put or a withdrawal. The writes to one id never change places."""
+    target: str | None
+    """The id of a post, or of a subscription that it changes. The writes to one id never change places."""
     frees_room: bool
     """An unsubscribe or a withdrawal, which a full cluster still takes."""
     fence: str | None
@@ -73,7 +73,7 @@ class WriteGuard:
     def send(self, gateway: Gateway, lines: Sequence[Line]) -> str:
         """One try, which gives the body of a 2xx answer."""
         try:
-            if self._open and any(line.post_id is not None for line in lines):
+            if self._open and any(line.target is not None for line in lines):
                 for fence in list(self._open):
                     self._close(gateway, fence)
             if abs(time.time() - self._seen_at) > _FRESH_SECONDS:
@@ -133,7 +133,7 @@ class WriteGuard:
     def doubt(self, line: Line) -> None:
         """Notes a try of unknown outcome."""
         line.in_doubt = True
-        is_harmless_twice = line.frees_room and line.post_id is None
+        is_harmless_twice = line.frees_room and line.target is None
         if not is_harmless_twice:
             line.latest_date = min(line.latest_date, self._seen)
 
@@ -153,7 +153,7 @@ class WriteGuard:
     def give_up(self, line: Line, cause: NearwatchError) -> None:
         """Fails a write, for a cause that says nothing of its earlier tries."""
         fence = str(line.fence or self._fence)
-        if line.in_doubt and line.post_id is not None and _FENCE.fullmatch(fence):
+        if line.in_doubt and line.target is not None and _FENCE.fullmatch(fence):
             self._open[fence] = None
         # Each gets its own, since raising one adds to its traceback.
         line.outcome.set_exception(copy.copy(after_doubt(cause) if line.in_doubt else cause))

@@ -71,7 +71,8 @@ def _keep_data(text: str, at: int, value: Any, holders: frozenset[str]) -> int:
 
 def line(write: Mapping[str, Any]) -> bytes:
     """A write as one line. What JSON cannot hold is refused, and never left out or changed."""
-    members = [f"{_encode(name)}:{_text(name, value, 0)}" for name, value in write.items() if name != "data_json"]
+    apart = ("data", "data_json") if "data_json" in write else ()
+    members = [f"{_encode(name)}:{_text(name, value, 0)}" for name, value in write.items() if name not in apart]
     if "data_json" in write:
         members.append(f'"data":{_verbatim(write)}')
     # Half a surrogate pair becomes its JSON escape.
@@ -80,12 +81,12 @@ def line(write: Mapping[str, Any]) -> bytes:
 
 def _verbatim(write: Mapping[str, Any]) -> str:
     text: str = write["data_json"]
-    if "data" in write:
-        raise NearwatchError(400, "give either data or data_json")
     try:
-        _DECODER.decode(text)
+        parsed = _DECODER.decode(text)
     except (ValueError, TypeError, RecursionError) as cause:
         raise NearwatchError(400, f"data_json must be the text of one JSON value: {cause}") from None
+    if write.get("data", parsed) != parsed:
+        raise NearwatchError(400, "data and data_json differ; leave out the one that is not meant")
     return text.replace("\r", " ").replace("\n", " ")
 
 

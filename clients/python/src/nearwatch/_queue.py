@@ -128,12 +128,12 @@ class WriteQueue:
         others: list[Line] = []
         waiting_ids: set[str] = set()
         for line in self._queue:
-            if line.frees_room and line.post_id not in waiting_ids:
+            if line.frees_room and line.target not in waiting_ids:
                 ahead.append(line)
             else:
                 others.append(line)
-                if line.post_id is not None:
-                    waiting_ids.add(line.post_id)
+                if line.target is not None:
+                    waiting_ids.add(line.target)
         self._queue = deque(ahead + others)
         self._ahead = len(ahead) if others else 0
 
@@ -191,7 +191,7 @@ class WriteQueue:
         """A write to a post keeps its place. Another loses it if it was refused singly, or a later one is stored."""
         stored = [i for i, answer in enumerate(answers) if _is_stored(answer)]
         last_stored = stored[-1] if stored else -1
-        last_stored_of = {lines[i].post_id: i for i in stored if lines[i].post_id is not None}
+        last_stored_of = {lines[i].target: i for i in stored if lines[i].target is not None}
         again: list[Line] = []
         failure = None
         newest = None
@@ -215,10 +215,10 @@ class WriteQueue:
                 # The fault is in the write itself, so no earlier try stored it either.
                 refused.invalid = refused.status in (400, 413)
                 line.outcome.set_exception(refused)
-            elif is_final or last_stored_of.get(line.post_id, -1) > i:
+            elif is_final or last_stored_of.get(line.target, -1) > i:
                 # Sent again, it would undo the later write to its post.
                 self._guard.give_up(line, refused)
-            elif self._refused is None or line.post_id is not None or is_own_fence or is_in_turn:
+            elif self._refused is None or line.target is not None or is_own_fence or is_in_turn:
                 again.append(line)
                 failure = refused
             elif self._is_out_of_patience(line) or not self._refused.offer(line, wait=False):

@@ -26,7 +26,7 @@ class Post(TypedDict, total=False):
     expires_at: datetime | str | None
     data: Any
     data_json: str
-    """In place of `data`, JSON text that is sent as it stands."""
+    """JSON text that is sent as it stands. Any `data` beside it must be the same."""
 
 
 class Subscription(TypedDict, total=False):
@@ -40,6 +40,7 @@ class Subscription(TypedDict, total=False):
     all: Sequence[str | Sequence[str]] | None
     none: Sequence[str] | None
     existing: bool | None
+    language: str | None
     owner: str | None
     alert: Mapping[str, str] | None
     paused: bool | None
