@@ -1,5 +1,7 @@
 package org.nearwatch.store;
 
+import org.nearwatch.feed.Edit;
+import org.nearwatch.core.record.Revision;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -91,7 +93,27 @@ class DamagedSearchesTest {
     assertThat(rig.expiredSearches).as("the expiries, with the unreadable one's").contains(lost);
   }
 
-  /** The further damage is in the table of expiries, or in another part of the index. */
+  @Test
+  void soDoesOneWhoseRevisionNoNodeCanRead() {
+    subscribe(40);
+    long expiry = rig.wallMillis() + 150_000;
+    List<Write> revisions = new ArrayList<>();
+    for (SubscriptionKey key : searches.values()) {
+      byte[] revision = Revision.of(key, SubscribeFacts.expiring(search(0), expiry));
+      revisions.add(new Write(Edit.ofSearch(rig.committed, false, revision).toRecord(), null));
+    }
+    List<Outcome> stored = rig.log.append(revisions);
+    assertThat(stored).allMatch(Outcome::isInFeed);
+    forgetFeedThrough(stored.getLast().position());
+
+    assertThat(damage(0.7)).as("a revision's position").anyMatch(each -> each > searches.lastKey());
+    assertThat(rig.expiredSearches).isEmpty();
+    rig.world.runFor(expiry + 10_000 - rig.wallMillis());
+
+    assertThat(rig.expiredSearches).containsAll(searches.keySet());
+  }
+
+/** The further damage is in the table of expiries, or in another part of the index. */
   @ParameterizedTest
   @ValueSource(doubles = {0.87, 0.88, 0.89, 0.9, 0.91, 0.92, 0.93, 0.94})
   void soDoAllIfTheIndexIsDamagedToo(double where) {
@@ -178,15 +200,15 @@ class DamagedSearchesTest {
 
   /** Gives the position that the store says it cannot read. */
   private long damageOneSearch(UnaryOperator<byte[]> changed) {
-    subscribe(40, changed);
-    rig.machine("s0").kill();
-    rig.damage("s0", 0, 0);
+    subscribe(40, changed); return damage(0).getFirst(); }
+
+private List<Long> damage(double where) { rig.machine("s0").kill(); rig.damage("s0", 0, where);
     restart();
     String words = "no node can read the records at positions ";
     rig.awaitProblem(words);
-    Matcher named = Pattern.compile(words + "(\\d+)").matcher(rig.problems().toString());
+    Matcher named = Pattern.compile(words + "(\\d+(?:(?:, |-| to )\\d+)*)").matcher(rig.problems().toString());
     assertThat(named.find()).isTrue();
-    return Long.parseLong(named.group(1));
+    return Pattern.compile("\\D+").splitAsStream(named.group(1)).map(Long::valueOf).toList();
   }
 
   private void subscribe(int count) {
@@ -202,12 +224,14 @@ class DamagedSearchesTest {
       rig.log.append(writes).forEach(each -> searches.put(each.position(), each.key()));
     }
     assertThat(searches).hasSize(count);
-    // Damage would otherwise be mended from the feed.
-    IntStream.range(0, 20).forEach(_ -> rig.pad());
+    forgetFeedThrough(searches.lastKey()); }
+
+/** Damage would otherwise be mended from the feed. */
+private void forgetFeedThrough(long position) { IntStream.range(0, 20).forEach(_ -> rig.pad());
     rig.world.runFor(5000);
     rig.pad();
     rig.world.runFor(1000 * RETENTION_SECONDS);
-    rig.trimPast(searches.lastKey());
+    rig.trimPast(position);
   }
 
   private static byte[] search(int number) {
