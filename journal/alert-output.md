@@ -16,11 +16,14 @@ Only the last option was built, so the others have arguments and no numbers.
 
 - **The sample comes from the feed**, not from the gateway's own writes, since a gateway may get only subscribes. A glance of 50 ms
   each second reads about a twentieth of the feed, and only while some search alerts.
-- **Only a search that matches a tenth of the posts has a price.** At first all had one, but for their first hit, and that was wrong.
+- **Only a search that matches a tenth of the posts goes by the present estimate.** At first all did, but for their first hit, and that was wrong.
   Three of four full runs of `bench alerts` failed for 429s: loading the stock at 50,000 posts a second takes the estimate far past the
   limit for half a minute, as any import would, and ordinary searches with two hits in 960 were then refused.
+- **The others go by the lowest estimate of the last five minutes**, and a gateway charges itself for them as long. With no price at all, any number
+  that each matched under a tenth were taken. An import, or a herd's post in the sample, is too short to count. Their ceiling is a fifth higher, or broad searches could
+  lock them out. Past it even those with no hit are refused, since a search for one post in 2,000 mostly has none. This was tried in simulation, and not at full size.
 - **Store nodes try the whole sample again** for each estimate. A running mean would take half a minute to show new searches.
 
-What it does not stop: searches that are loaded before the posts that they match, very many that each match under a tenth of them,
-and the first quarter of a second of subscribes in a cluster where nothing alerted before. The first is also what a million searches
+What it does not stop: searches that are loaded before the posts that they match, and the first quarter of a second of subscribes in a cluster where
+nothing alerted before. Only pausing a user's search unasked could stop the former. It is also what a million searches
 for one rare post look like, and that is allowed.

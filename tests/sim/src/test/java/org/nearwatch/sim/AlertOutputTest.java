@@ -75,9 +75,7 @@ class AlertOutputTest {
   }
 
   @Test
-  @KnownBug(
-      value = "a search that matches under a tenth of the posts has no price",
-      failsWith = "[the searches for one post in 25 that were taken]")
+  
   void manyNarrowSearchesKeepToTheLimit() {
     int room = 25 * ROOM;
     assertThat(subscribe(bazaar.gateway, "rug")).isNotNull();
@@ -91,7 +89,22 @@ class AlertOutputTest {
         .isLessThan(room * 5 / 4);
   }
 
-  private void subscribeUntilRefused(String word, int most) {
+  @Test
+  void anExcessStopsOtherSearchesOnlyOnceItHasLastedAndUntilItEnds() {
+    subscribeUntilRefused("lamp", 2 * ROOM);
+    postLamps();
+    bazaar.world.runFor(60_000);
+    assertThat(subscribe(bazaar.gateway, "brass")).as("as in an import").isNotNull();
+
+    bazaar.world.runFor(270_000);
+    assertThat(subscribe(bazaar.gateway, "rug")).isNull();
+
+    bazaar.write(taken.stream().map(key -> new Write(Records.unsubscribe(key), null)).toList());
+    bazaar.world.runFor(12_000);
+    assertThat(subscribe(bazaar.gateway, "brass")).isNotNull();
+  }
+
+private void subscribeUntilRefused(String word, int most) {
     while (taken.size() < most) {
       SubscriptionKey key = subscribe(bazaar.gateway, word);
       if (key == null) {

@@ -36,12 +36,15 @@ public final class OutputSample {
     judged = new Judged[drawn.size()];
   }
 
-  /** Of a subscribe that alerts, if it is broad, and otherwise 0. */
-  public double outputIfBroad(byte[] subscribe) {
+  /** A search's output, and whether it is broad. */
+  public record Price(double output, boolean isBroad) {}
+
+  /** Of a subscribe or a revision that alerts. */
+  public Price priceOf(byte[] subscribe) {
     if (drawn.isEmpty()) {
-      return 0;
+      return new Price(0, false);
     }
-    var search = new AlertSearch(0, 0, subscribe);
+var search = new AlertSearch(0, 0, subscribe);
     double output = 0;
     int hits = 0;
     for (int i = 0; i < rows.length; i++) {
@@ -50,7 +53,7 @@ public final class OutputSample {
         hits++;
       }
     }
-    return hits * BROAD_ONE_IN >= rows.length ? output : 0;
+    return new Price(output, hits * BROAD_ONE_IN >= rows.length);
   }
 
   /** Of all the searches in an index. It blocks. */

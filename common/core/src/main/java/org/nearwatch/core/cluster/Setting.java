@@ -28,7 +28,7 @@ public enum Setting {
   /** For how long the feed is kept for readers of alerts, while any search alerts. */
   ALERT_RETENTION_SECONDS(86_400, 0, 1L << 32),
 
-  /** The alerts a second past which no search is taken that matches a tenth of all posts. */
+  /** The alerts a second past which searches that alert are refused, the broad ones first. */
   ALERT_OUTPUT_LIMIT(1_000_000, 0, 1L << 40),
 
   /** For how many positions a post's id or a subscribe's key is remembered. */
