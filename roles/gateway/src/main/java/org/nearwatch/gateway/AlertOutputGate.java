@@ -1,11 +1,10 @@
 package org.nearwatch.gateway;
 
-import java.util.function.BinaryOperator;
-import java.util.stream.DoubleStream;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.ArrayDeque;
-import java.util.List;
+import java.util.function.BinaryOperator;
+import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.alerts.index.OutputSample;
 import org.nearwatch.alerts.index.PostSampler;
@@ -59,16 +58,16 @@ final class AlertOutputGate {
     }
   }
 
-private final Loop loop;
+  private final Loop loop;
   private final long limit;
   private final PostSampler sampler;
   private final Window broadCharges = new Window(CHARGED_MILLIS);
-private final Window narrowCharges = new Window(LASTING_MILLIS);
-private final Window estimates = new Window(LASTING_MILLIS);
+  private final Window narrowCharges = new Window(LASTING_MILLIS);
+  private final Window estimates = new Window(LASTING_MILLIS);
   private OutputSample sample;
   private double estimated;
-private double broadRoom;
-private double narrowRoom;
+  private double broadRoom;
+  private double narrowRoom;
   private int gateways = 1;
   private long refusals;
 
@@ -77,9 +76,10 @@ private double narrowRoom;
     limit = cluster.settings().get(Setting.ALERT_OUTPUT_LIMIT);
     sampler = new PostSampler(env, cluster.logAddresses());
     sample = sampler.sample();
- estimates.note(loop.nowMillis(), 0, Math::min); }
+    estimates.note(loop.nowMillis(), 0, Math::min);
+  }
 
- /** To be called a few times a second. */
+  /** To be called a few times a second. */
   void review(Plan plan, Roster roster) {
     gateways = Math.max(1, plan.withRole(Role.GATEWAY).size());
     List<NodeStatus> stores =
@@ -93,11 +93,11 @@ private double narrowRoom;
             .average()
             .orElse(estimated);
     estimates.note(loop.nowMillis(), estimated, Math::min);
-charge(0, 0);
-broadRoom = (limit - estimated) / gateways - broadCharges.values().sum();
-double lasting = estimates.values().min().orElseThrow();
-narrowRoom = (NARROW_CEILING * limit - lasting) / gateways - narrowCharges.values().sum();
-if (stores.stream().anyMatch(each -> each.get(Signal.ALERTING) > 0)) {
+    charge(0, 0);
+    broadRoom = (limit - estimated) / gateways - broadCharges.values().sum();
+    double lasting = estimates.values().min().orElseThrow();
+    narrowRoom = (NARROW_CEILING * limit - lasting) / gateways - narrowCharges.values().sum();
+    if (stores.stream().anyMatch(each -> each.get(Signal.ALERTING) > 0)) {
       resample();
     }
   }
@@ -150,7 +150,7 @@ if (stores.stream().anyMatch(each -> each.get(Signal.ALERTING) > 0)) {
         null);
   }
 
-void report(NodeStatus.Builder status) {
+  void report(NodeStatus.Builder status) {
     status.figure("alert_output_refusals_total", refusals);
   }
 }

@@ -1,7 +1,5 @@
 package org.nearwatch.store;
 
-import org.nearwatch.feed.Edit;
-import org.nearwatch.core.record.Revision;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,9 +24,11 @@ import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Revision;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Tags;
+import org.nearwatch.feed.Edit;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
 import org.nearwatch.testkit.KnownBug;
@@ -113,7 +113,7 @@ class DamagedSearchesTest {
     assertThat(rig.expiredSearches).containsAll(searches.keySet());
   }
 
-/** The further damage is in the table of expiries, or in another part of the index. */
+  /** The further damage is in the table of expiries, or in another part of the index. */
   @ParameterizedTest
   @ValueSource(doubles = {0.87, 0.88, 0.89, 0.9, 0.91, 0.92, 0.93, 0.94})
   void soDoAllIfTheIndexIsDamagedToo(double where) {
@@ -200,13 +200,18 @@ class DamagedSearchesTest {
 
   /** Gives the position that the store says it cannot read. */
   private long damageOneSearch(UnaryOperator<byte[]> changed) {
-    subscribe(40, changed); return damage(0).getFirst(); }
+    subscribe(40, changed);
+    return damage(0).getFirst();
+  }
 
-private List<Long> damage(double where) { rig.machine("s0").kill(); rig.damage("s0", 0, where);
+  private List<Long> damage(double where) {
+    rig.machine("s0").kill();
+    rig.damage("s0", 0, where);
     restart();
     String words = "no node can read the records at positions ";
     rig.awaitProblem(words);
-    Matcher named = Pattern.compile(words + "(\\d+(?:(?:, |-| to )\\d+)*)").matcher(rig.problems().toString());
+    Matcher named =
+        Pattern.compile(words + "(\\d+(?:(?:, |-| to )\\d+)*)").matcher(rig.problems().toString());
     assertThat(named.find()).isTrue();
     return Pattern.compile("\\D+").splitAsStream(named.group(1)).map(Long::valueOf).toList();
   }
@@ -224,10 +229,12 @@ private List<Long> damage(double where) { rig.machine("s0").kill(); rig.damage("
       rig.log.append(writes).forEach(each -> searches.put(each.position(), each.key()));
     }
     assertThat(searches).hasSize(count);
-    forgetFeedThrough(searches.lastKey()); }
+    forgetFeedThrough(searches.lastKey());
+  }
 
-/** Damage would otherwise be mended from the feed. */
-private void forgetFeedThrough(long position) { IntStream.range(0, 20).forEach(_ -> rig.pad());
+  /** Damage would otherwise be mended from the feed. */
+  private void forgetFeedThrough(long position) {
+    IntStream.range(0, 20).forEach(_ -> rig.pad());
     rig.world.runFor(5000);
     rig.pad();
     rig.world.runFor(1000 * RETENTION_SECONDS);

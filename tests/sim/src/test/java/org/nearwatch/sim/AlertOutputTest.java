@@ -75,7 +75,6 @@ class AlertOutputTest {
   }
 
   @Test
-  
   void manyNarrowSearchesKeepToTheLimit() {
     int room = 25 * ROOM;
     assertThat(subscribe(bazaar.gateway, "rug")).isNotNull();
@@ -104,7 +103,7 @@ class AlertOutputTest {
     assertThat(subscribe(bazaar.gateway, "brass")).isNotNull();
   }
 
-private void subscribeUntilRefused(String word, int most) {
+  private void subscribeUntilRefused(String word, int most) {
     while (taken.size() < most) {
       SubscriptionKey key = subscribe(bazaar.gateway, word);
       if (key == null) {

@@ -44,7 +44,7 @@ public final class OutputSample {
     if (drawn.isEmpty()) {
       return new Price(0, false);
     }
-var search = new AlertSearch(0, 0, subscribe);
+    var search = new AlertSearch(0, 0, subscribe);
     double output = 0;
     int hits = 0;
     for (int i = 0; i < rows.length; i++) {
