@@ -60,3 +60,8 @@ Keeping a group's copies in one set would save about 3 cores (computed), but wou
 - Meanwhile it gave away its cold groups.
 - Moves were chosen by their gain for each subscription, which favours the chips of earlier hotspots. Of 373 moves whose load the log shows, 144 took 4% of a share or less.
 
+
+## The question of a second run
+
+**Does the gate pass on another seed when no gateway's host is starved, do the planner's changes cut the moves, and what does a lost matcher cost?** The first two were changed or explained only in the simulator, and the third has never been run at this size.
+The cluster is the same. A matcher loses power in the measured time, and the gate is not told of it.
