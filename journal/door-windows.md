@@ -32,6 +32,18 @@ The last row was picked from 16 sets of constants, of which 4 passed every case.
 
 The last row is for a surge after a slow moment of the store. With a fixed 1.5 s, its subscribes went on in pulses and waited 2.3 s to its end. Now the queue is gone soon after the store is quick again. The worst wait was 1.0 s, and on a later build 1.8, so the age of the reports is a large part of it.
 
+## On 32 idle cores
+
+`bench --shape market --stock-rate 85000 --settle 10 --measure 30 --surge-at 22 --seed 31`, three runs each. The first row is [an earlier single run](market-with-sleep.md) with a profiler, on another machine.
+
+| | the headline's p99, s | CPU seconds |
+|---|---|---|
+| The valves | 14.2 | 628 |
+| The windows alone (e8e7712d), with the fixed 1.5 s for fills | 19.5, while the host stalled; 1.4; 2.5 | 581; 620; 635 |
+| All of this entry, and other work on gateways, matchers and the store | 2.0; 9.3; 2.6 | 531; 584; 552 |
+
+The last row had 0, 186 and 0 refusals. **The target of 150 ms is far off.** From the surge's first 2 s on, the worst matcher is 400 to 750 ms behind, though no loop uses over 75% of a core. The cause of that was not found here.
+
 ## Wrong guesses
 
 - **That a window could have no memory at all.** All who have waited then come at once, and their cost shows only afterwards. The posts waited 4 s. So a window forgets when its queue is empty, and not before.

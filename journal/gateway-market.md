@@ -33,12 +33,16 @@ A program parsed the market's lines in its own mix, had `Editor` make their edit
 
 That is about 0.2 of the 3 cores. [A larger young generation](collector.md#a-gateways-young-generation) saves up to 0.4 more in the surge.
 
+**On 32 idle cores no gain shows in the total.** Gateways took 146 CPU seconds, as before. But they now carry the whole surge within the measured 30 s, at 450,000 to 650,000 results a second on 5.5 to 6.2 cores. Before it they take 3.7, against 4.2 in an earlier run with a profiler.
+Reads of the unwatched still have a p99 of 1.3 to 1.7 s, and late watches of 2.1 to 2.7 s, the latter without [their recall](reading-sleepers.md). Both wait for the matchers' lag.
+
 **Wrong guess.** I took the launcher's limits on inlining for the cause of so flat a profile. Without them a line took 6.5 to 7.1 µs against 7.4 to 7.8, in one pair of runs.
 
 | not built | would save, in cores |
 |---|--:|
 | A tokenizer of our own, on bytes. Jackson makes a string of each name, and its messages are ours | 0.15 |
 | Writing to a plain socket past Netty | 0.1, and 0.3 in the surge |
+| A linger that grows with the matchers' lag. It stays at 30 ms while they are 400 ms behind | not computed |
 | Not checking an edit that the gateway has just encoded | 0.03 |
 
 So halving needs every row of the first table redone, and no one redesign gives it.
