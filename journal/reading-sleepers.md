@@ -26,7 +26,7 @@ shard by shard, and its own answer was thrown away. With the first whole answer 
 woken needed refills with the same right (840 ms). The awake result now has posts of its own.
 
 **A watch's first result.** A wake is two questions and two trips through the log, and each trip adds the matcher's lag. So a new watch of a sleeper is now sent a recall first, as a read is, and then held.
-With the log 400 ms away, its first result comes within 300 ms of simulated time. That costs a third question, so a copy has only four under way, and a crowd waits for its wakes as before.
+With the log 400 ms away, its first result comes within 300 ms of simulated time. That costs a third question, so a matcher has only two calls for them, and a crowd waits for its wakes as before.
 A newcomer with `existing` gets none: its fill is one trip, and is shared with its neighbours'.
 
 **Sleep took more heap.** A sleeper's block has another size than its awake one, and the engine let freed blocks reach 75% before it compacted. So with subscriptions of one shape, `FullMatchersWithStoreIT` had 1,160 bytes for each once

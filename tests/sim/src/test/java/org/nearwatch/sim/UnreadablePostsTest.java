@@ -155,13 +155,15 @@ class UnreadablePostsTest {
   void anEqualPutAlertsNobodyIfOnlyTheRenewalIsLost() throws IOException {
     subscribeToAlerts();
     long expiry = bazaar.world.wallMillis() + 600_000;
-    long position = put(PostFacts.expiring(lamp(), expiry)) - 1;
+    // Just south of the equator, it lies at the other end of a segment from its renewal.
+    byte[] lamp = lampAt(-1);
+    long position = put(PostFacts.expiring(lamp, expiry)) - 1;
     bazaar.awaitTrimmed(position);
-    put(PostFacts.expiring(lamp(), expiry + 1000));
+    put(PostFacts.expiring(lamp, expiry + 1000));
     spoilInTheStore(Arrays.copyOfRange(Renewal.of(position, ID, expiry + 1000), 0, 17));
     long before = bazaar.feed.end();
 
-    put(PostFacts.expiring(lamp(), expiry + 2000));
+    put(PostFacts.expiring(lamp, expiry + 2000));
 
     assertThat(causesAfter(before)).isEmpty();
     assertThat(bazaar.result(search)).containsExactly(position);
@@ -171,12 +173,13 @@ class UnreadablePostsTest {
     return bazaar.write(Write.keylessDraft(ID, post, post));
   }
 
+  /** Its pin is beyond the far lamps, or a merge could put it into the block that goes bad. */
   private void subscribeToAlerts() {
     Tags tags = Tags.NONE.with(Tags.Tag.ALERT, new byte[0]);
     byte[] none = {};
-    var facts = new SubscribeFacts(1, false, 1e-6, 1, new int[0], none, none, tags);
-    bazaar.write(
-        new Write(Records.subscribe(0, 0, 1, "lamp".getBytes(UTF_8), facts, new byte[4]), null));
+    var facts = new SubscribeFacts(1, false, 3, 1, new int[0], none, none, tags);
+    byte[] lamp = "lamp".getBytes(UTF_8);
+    bazaar.write(new Write(Records.subscribe(0, 900_000_000, 1, lamp, facts, new byte[4]), null));
   }
 
   private List<Alert.Reason> causesAfter(long position) {
@@ -223,8 +226,12 @@ class UnreadablePostsTest {
   }
 
   private static byte[] lamp() {
+    return lampAt(0);
+  }
+
+  private static byte[] lampAt(int latE7) {
     return Records.post(
-        0, 0, "lamp".getBytes(UTF_8), Traffic.bodyWithId("0", SPOILT.getBytes(UTF_8)));
+        latE7, 0, "lamp".getBytes(UTF_8), Traffic.bodyWithId("0", SPOILT.getBytes(UTF_8)));
   }
 
   private void spoil(byte[] post) throws IOException {
