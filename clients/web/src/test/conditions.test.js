@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { conditionTexts, parseConditions } from "../main/page/conditions.js";
+import { conditionTexts, parseConditions, parsePhrases, phrasesText } from "../main/page/conditions.js";
 
 test("conditions are read as people type them", () => {
   assert.equal(parseConditions(" , "), undefined);
@@ -52,4 +52,17 @@ test("conditions that the page writes back into its form mean the same", () => {
     ]);
     assert.deepEqual(parseConditions(conditionTexts(where).join(", ")), where);
   }
+});
+
+test("a refusal advises only what would be taken", () => {
+  assert.throws(() => parseConditions("price <= 50€"), /needs one plain number, such as 1200.5$/);
+  assert.throws(() => parseConditions("price <= 100, price <= 50"), /one <= and one >= at most/);
+  assert.throws(() => parseConditions("size = S, size = M"), /join its values with “or”/);
+});
+
+test("“or” parts keywords, unless it is in quotes", () => {
+  const phrases = ["bike", "sofa", "trick or treat", "2,5 Zimmer", '27" screen'];
+  assert.deepEqual(parsePhrases('bike or sofa, “trick or treat” OR 2,5 Zimmer, 27" screen', true), phrases);
+  assert.deepEqual(parsePhrases(phrasesText(phrases), true), phrases);
+  assert.deepEqual(parsePhrases('27" screen, 32" screen', true), ['27" screen', '32" screen']);
 });

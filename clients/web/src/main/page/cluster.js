@@ -106,7 +106,8 @@ export class ClusterPanel {
   #showLoads(nodes) {
     const matchers = nodes
       .filter((node) => node.role === "matcher")
-      .map(({ name, up, copies }) => ({ name, up, copies, cores: this.#rates.of(name, "work_seconds_total") }));
+      // What the planner goes by and gives in its reasons, and what `status` shows first.
+      .map(({ name, up, copies, expected_load }) => ({ name, up, copies, cores: up ? expected_load : Number.NaN }));
     const known = matchers.map(({ cores }) => cores).filter(Number.isFinite);
     const mean = sum(known) / known.length;
     showMatchers(matchers, mean);

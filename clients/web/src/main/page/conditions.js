@@ -4,7 +4,7 @@
 /** @typedef {Record<string, Value | Value[] | {min?: number, max?: number}>} Where */
 
 /** A comma between digits belongs to a number, as in "2,5 Zimmer". */
-export const COMMA = /[;，、；،]|(?<!\d),|,(?!\d)/;
+const COMMA = /[;，、；،]|(?<!\d),|,(?!\d)/;
 
 const QUOTED = /"(?:[^"\\]|\\.)*"/;
 const OR = /\s+or\s+/i;
@@ -46,12 +46,19 @@ export function parseConditions(line) {
     }
     if (!sign) throw new SyntaxError(`“${condition}” needs a name, then =, <= or >=, and a value`);
     const name = unquoted(left);
-    const values = split(right, OR).map(parseValue);
-    const wish = sign[0] === "=" ? (values.length > 1 ? values : values[0]) : rangeEnd(condition, sign, values);
+    const values = sign[0] === "=" ? split(right, OR).map(parseValue) : [];
+    /** @type {Where[string]} */
+    const wish = values.length > 1 ? values : values.length > 0 ? values[0] : rangeEnd(condition, sign, right);
     const earlier = where.get(name);
     const isOtherEnd = isRange(earlier) && isRange(wish) && !(Object.keys(wish)[0] in earlier);
-    if (where.has(name) && !isOtherEnd) throw new SyntaxError(`“${name}” comes twice; join its values with “or”`);
-    where.set(name, isOtherEnd ? { ...earlier, ...wish } : wish);
+    if (where.has(name) && !isOtherEnd) {
+      const advice =
+        isRange(earlier) || isRange(wish)
+          ? "give it one <= and one >= at most, or else values"
+          : "join its values with “or”";
+      throw new SyntaxError(`“${name}” comes twice; ${advice}`);
+    }
+    where.set(name, isRange(earlier) && isRange(wish) ? { ...earlier, ...wish } : wish);
   }
   return where.size > 0 ? Object.fromEntries(where) : undefined;
 }
@@ -69,12 +76,32 @@ export function conditionTexts(where = {}) {
 }
 
 /**
+ * The phrases in a line such as: bike, sofa or "trick or treat".
+ * @param {string} line
+ * @param {boolean} isChoice Whether “or” parts them too.
+ */
+export function parsePhrases(line, isChoice) {
+  const between = isChoice ? new RegExp(`${COMMA.source}|${OR.source}`) : COMMA;
+  // A mark straight after a word or a number means inches.
+  const pieces = split(line.replace(/[“”„]/g, '"'), between, /(?<![\p{L}\p{N}])"[^"]*"/u);
+  return pieces.map((piece) => piece.replace(/^"([^"]*)"$/, "$1"));
+}
+
+/**
+ * The line that `parsePhrases` reads as these.
+ * @param {string[]} phrases
+ */
+export function phrasesText(phrases) {
+  return phrases.map((phrase) => (OR.test(phrase) || COMMA.test(phrase) ? `"${phrase}"` : phrase)).join(", ");
+}
+
+/**
  * The pieces between the separators that are not in quotes.
  * @param {string} text
  * @param {RegExp} separator
  */
-function split(text, separator) {
-  const either = new RegExp(`${QUOTED.source}|${separator.source}`, "gi");
+function split(text, separator, quoted = QUOTED) {
+  const either = new RegExp(`${quoted.source}|${separator.source}`, "giu");
   const lines = text.replace(either, (found) => (found[0] === '"' ? found : "\n")).split("\n");
   return lines.map((piece) => piece.trim()).filter(Boolean);
 }
@@ -82,10 +109,11 @@ function split(text, separator) {
 /**
  * @param {string} condition
  * @param {string} sign
- * @param {Value[]} values
+ * @param {string} text
  */
-function rangeEnd(condition, sign, [value, ...more]) {
-  if (typeof value !== "number" || more.length > 0) {
+function rangeEnd(condition, sign, text) {
+  const value = NUMBER.test(text) && !ALMOST_NUMBER.test(text) ? parseValue(text) : undefined;
+  if (typeof value !== "number") {
     throw new SyntaxError(`“${condition}” needs one plain number, such as 1200.5`);
   }
   return /[<≤]/.test(sign) ? { max: value } : { min: value };
@@ -103,7 +131,9 @@ function isRange(wish) {
 function parseValue(text) {
   if (text === "true" || text === "false") return text === "true";
   if (ALMOST_NUMBER.test(text)) {
-    throw new SyntaxError(`“${text}” is no plain number; give a range with >= and <=, or put text in quotes`);
+    throw new SyntaxError(
+      `“${text}” is no plain number; write one such as 1200.5, give a range with >= and <=, or put text in quotes`,
+    );
   }
   if (!NUMBER.test(text)) return unquoted(text);
   if (Math.abs(Number(text)) > Number.MAX_SAFE_INTEGER) throw new SyntaxError(`a browser would round ${text}`);

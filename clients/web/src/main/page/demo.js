@@ -36,16 +36,26 @@ export class Demo {
     this.#cluster = cluster;
     this.#session = session;
     this.bounds = L.latLngBounds(state.cities.map(({ lat, lon }) => [lat, lon])).pad(0.08);
-    map.fitBounds(this.bounds, { animate: false }).addLayer(this.#posts).addLayer(this.#glows);
-    for (const city of state.cities) mark(city, "city", 16, city.name).addTo(map);
-    inputById("keywords").value ||= state.words[0];
-    inputById("existing").checked = true;
+    if (byId("watching").hidden) {
+      map.fitBounds(this.bounds, { animate: false });
+      inputById("keywords").value ||= state.words[0];
+      inputById("existing").checked = true;
+    }
+    map.addLayer(this.#posts).addLayer(this.#glows);
+    const cities = state.cities.map((city) => mark(city, "city", 16, city.name).addTo(map));
+    map.on("zoomend viewreset", () => thinOut(cities));
+    thinOut(cities);
     const takeDown = inputById("take-down");
-    nearest.onMatches = ([first]) => Object.assign(takeDown, { disabled: !first, value: first?.id ?? "" });
-    takeDown.addEventListener("click", ({ detail: clicks }) => {
-      // By a double click's second half, the next listing is the nearest.
-      if (clicks < 2) this.#press(`/demo/take-down/${encodeURIComponent(takeDown.value)}`);
-    });
+    nearest.onMatches = () =>
+      Object.assign(takeDown, { disabled: !nearest.matches[0], value: nearest.matches[0]?.id ?? "" });
+    nearest.onMatches();
+    takeDown.addEventListener("click", () => this.#press(`/demo/take-down/${encodeURIComponent(takeDown.value)}`));
+    // One press acts once. By a double click's second half, or a held key's repeat, the next listing is the nearest.
+    byId("demo").addEventListener("click", (event) => event.detail > 1 && event.stopPropagation(), { capture: true });
+    byId("demo").addEventListener(
+      "keydown",
+      (event) => event.repeat && event.key === "Enter" && event.preventDefault(),
+    );
     for (const word of state.words) {
       const chip = byId("suggestions").appendChild(element("button", "", word));
       chip.addEventListener("click", () => {
@@ -118,5 +128,22 @@ export class Demo {
     this.#glowing = glowing;
     this.#glows.clearLayers().addLayer(mark(hotspot, "hotspot", 90, "hotspot", -500));
     if (stadium) this.#glows.addLayer(mark(stadium, "stadium", 70, "surge", -500));
+  }
+}
+
+/**
+ * Hides each name that would overlap an earlier one.
+ * @param {L.Marker[]} cities
+ */
+function thinOut(cities) {
+  /** @type {DOMRect[]} */
+  const taken = [];
+  for (const marker of cities.flatMap((city) => city.getElement() ?? [])) {
+    const box = marker.children[0].getBoundingClientRect();
+    const overlaps = taken.some(
+      (it) => box.left < it.right && it.left < box.right && box.top < it.bottom && it.top < box.bottom,
+    );
+    marker.classList.toggle("crowded", overlaps);
+    if (!overlaps) taken.push(box);
   }
 }

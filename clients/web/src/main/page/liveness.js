@@ -41,6 +41,9 @@ export class Liveness {
   /** A read has found that the cluster does not know the subscription. */
   onUnknown = () => {};
 
+  /** @type {(steadyMs: number) => void} The list holds all that there was at this time. */
+  onProven = () => {};
+
   /** @param {Session} session */
   constructor(session) {
     this.#session = session;
@@ -110,6 +113,7 @@ export class Liveness {
     for (const { at } of this.#ahead.filter(({ position }) => position <= this.#position)) {
       this.#currentAt = at;
       this.#proven = true;
+      this.onProven(at.steadyMs);
     }
     this.#ahead = this.#ahead.filter(({ position }) => position > this.#position);
     this.#show();

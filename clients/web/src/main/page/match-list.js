@@ -8,6 +8,9 @@ import { byId, distance, element } from "./dom.js";
 /** How long a post that has left stays, struck out. */
 const GONE_MS = 2000;
 
+/** How far the gateway's time is unknown. */
+const CLOCK_ERROR_SECONDS = 1;
+
 /** @type {[unit: string, seconds: number][]} */
 const UNITS = [
   ["days", 86_400],
@@ -21,7 +24,11 @@ export class MatchList {
   /** @type {Set<Shown>} */
   #gone = new Set();
 
-  constructor() {
+  #clock;
+
+  /** @param {{now(): number}} clock */
+  constructor(clock) {
+    this.#clock = clock;
     setInterval(() => this.#countDown(), 1000);
   }
 
@@ -59,7 +66,7 @@ export class MatchList {
     this.#gone.add(old);
     old.row.className = "gone";
     old.row.children[0].textContent = "×";
-    old.row.children[2].textContent = secondsLeft(old.match) <= 0 ? "expired" : "gone";
+    old.row.children[2].textContent = this.#secondsLeft(old.match) <= CLOCK_ERROR_SECONDS ? "expired" : "gone";
     setTimeout(() => this.#gone.delete(old) && old.row.remove(), GONE_MS);
   }
 
@@ -73,9 +80,17 @@ export class MatchList {
     }
   }
 
+  /**
+   * NaN for a post with no expiry.
+   * @param {Match} match
+   */
+  #secondsLeft({ expires_at = "" }) {
+    return (Date.parse(expires_at) - this.#clock.now()) / 1000;
+  }
+
   #countDown() {
     for (const { match, row } of this.#shown.values()) {
-      const left = Math.max(0, secondsLeft(match));
+      const left = Math.max(0, this.#secondsLeft(match));
       if (Number.isNaN(left)) continue;
       const [unit, seconds] = UNITS.find(([, seconds]) => left >= 2 * seconds) ?? ["s", 1];
       row.querySelector("time")?.replaceChildren(`${Math.round(left / seconds)} ${unit} left`);
@@ -92,24 +107,25 @@ function keyOf({ position, id, text, attributes, distance_m }) {
 }
 
 /**
- * By the browser's clock, and NaN for a post with no expiry.
- * @param {Match} match
+ * A post's attributes, each beside any other value that it had.
+ * @param {Pick<Match, "attributes">} post
+ * @param {Pick<Match, "attributes"> | undefined} before The version that it has replaced.
  */
-function secondsLeft({ expires_at = "" }) {
-  return (Date.parse(expires_at) - Date.now()) / 1000;
-}
-
-/**
- * @param {Match} match
- * @param {Match | undefined} before The version that it has replaced.
- */
-function rowOf(match, before) {
+export function factsOf(post, before) {
   const earlier = new Map(Object.entries(before?.attributes ?? {}));
-  const facts = Object.entries(match.attributes ?? {}).map(([name, value]) => {
+  return Object.entries(post.attributes ?? {}).map(([name, value]) => {
     const [was, now] = [earlier.get(name) ?? value, value].map((each) => [each].flat().join(", "));
     const struck = was === now ? [] : [element("del", "", was), " "];
     return element("bdi", "attribute", `${name} `, ...struck, element("span", "value", now));
   });
+}
+
+/**
+ * @param {Match} match
+ * @param {Match | undefined} before
+ */
+function rowOf(match, before) {
+  const facts = factsOf(match, before);
   if (match.expires_at) facts.push(Object.assign(element("time", ""), { title: match.expires_at }));
   return element(
     "li",

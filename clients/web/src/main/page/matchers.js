@@ -1,4 +1,4 @@
-// The matchers' work: a row for each of a few, or for many a cell for each and rows for the extremes.
+// The matchers' loads: a row for each of a few, or for many a cell for each and rows for the extremes.
 
 import { byId, element, figure, say } from "./dom.js";
 import { loadColor } from "./partition.js";
@@ -12,7 +12,7 @@ const BY_NAME = new Intl.Collator("en", { numeric: true });
 
 /**
  * @param {Matcher[]} matchers
- * @param {number} mean their mean work, in cores
+ * @param {number} mean their mean load, in cores
  */
 export function showMatchers(matchers, mean) {
   const all = matchers.toSorted((a, b) => BY_NAME.compare(a.name, b.name));

@@ -1,8 +1,10 @@
 // A subscription on the map: its pin, its matches and its radius, which the view follows.
 
+import { outline } from "./area.js";
 import { byId } from "./dom.js";
 import { mark } from "./maps.js";
 
+/** @import { Polygon } from "./area.js" */
 /** @import { Match } from "./nearwatch.js" */
 /** @import { Pin } from "./nearest.js" */
 
@@ -21,7 +23,9 @@ export class NearestMap {
   #found = L.layerGroup();
   /** @type {Pin | undefined} */
   #pinned;
-  /** @type {{bounds: L.LatLngBounds, isCircle: boolean} | undefined} */
+  /** @type {L.Polygon | undefined} */
+  #area;
+  /** @type {{bounds: L.LatLngBounds, isBounded: boolean} | undefined} */
   #extent;
   #following = true;
 
@@ -33,7 +37,7 @@ export class NearestMap {
     map.getContainer().addEventListener("wheel", () => this.stopFollowing(), early);
     map.getContainer().addEventListener("keydown", ({ key }) => MOVING_KEY.test(key) && this.stopFollowing(), early);
     map.getContainer().addEventListener("touchstart", ({ touches }) => touches.length > 1 && this.stopFollowing());
-    map.zoomControl.getContainer()?.addEventListener("pointerdown", () => this.stopFollowing());
+    map.zoomControl.getContainer()?.addEventListener("click", () => this.stopFollowing(), early);
     byId("fit").addEventListener("click", () => this.#follow());
   }
 
@@ -52,11 +56,13 @@ export class NearestMap {
     if (pin) this.#proposed.addLayer(mark(pin, "proposed", 18, "", 1000));
   }
 
-  /** @param {Pin | undefined} pin */
+  /** @param {Pin & {area?: Polygon} | undefined} pin */
   pin(pin) {
+    this.#area = pin?.area && outline(pin.area);
     this.#pinned = pin;
     for (const layer of [this.#pin, this.#proposed]) layer.clearLayers();
     if (pin) this.#pin.addLayer(mark(pin, "pin", 18, "", 1000));
+    this.#area?.addTo(this.#pin);
     this.show([], undefined);
     this.#follow();
   }
@@ -71,6 +77,7 @@ export class NearestMap {
     const pin = this.#pinned;
     if (!pin) return;
     const bounds = L.latLngBounds([[pin.lat, pin.lon]]);
+    if (this.#area) bounds.extend(this.#area.getBounds());
     for (const [i, { lat, lon }] of matches.entries()) {
       const sameSide = lon + 360 * Math.round((pin.lon - lon) / 360);
       mark({ lat, lon: sameSide }, "rank", 22, String(i + 1), 900 - 30 * i).addTo(this.#found);
@@ -80,7 +87,7 @@ export class NearestMap {
       const style = { className: "radius", color: "#d9500b", weight: 2, fillOpacity: 0.07, interactive: false, radius };
       bounds.extend(L.circle([pin.lat, pin.lon], style).addTo(this.#found).getBounds());
     }
-    this.#extent = { bounds, isCircle: radius !== undefined };
+    this.#extent = { bounds, isBounded: radius !== undefined || Boolean(this.#area) };
     this.#fit();
   }
 
@@ -93,12 +100,12 @@ export class NearestMap {
   /** Until the list is full, the view only widens. Leaflet drops a move that comes during an animation. */
   #fit() {
     if (!this.#following || !this.#extent) return;
-    const { bounds, isCircle } = this.#extent;
+    const { bounds, isBounded } = this.#extent;
     const padded = bounds.pad(MARGIN);
     const zoom = this.#map.getZoom();
-    const tooWide = isCircle && this.#map.getBoundsZoom(padded) - zoom >= SLACK_ZOOMS;
+    const tooWide = isBounded && this.#map.getBoundsZoom(padded) - zoom >= SLACK_ZOOMS;
     if (tooWide || !this.#map.getBounds().contains(bounds)) {
-      this.#map.fitBounds(padded, { animate: false, maxZoom: isCircle ? undefined : zoom });
+      this.#map.fitBounds(padded, { animate: false, maxZoom: isBounded ? undefined : zoom });
     }
   }
 }

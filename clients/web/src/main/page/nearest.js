@@ -1,11 +1,13 @@
 // One visitor's subscription: the form, the list, and the pin that belongs to them.
 
+import { AlertList } from "./alert-list.js";
+import { AreaPen } from "./area.js";
 import { byId, distance, figure, inputById, say } from "./dom.js";
 import { Liveness } from "./liveness.js";
 import { MatchList } from "./match-list.js";
 import { NearestMap } from "./nearest-map.js";
 import { NearwatchError } from "./nearwatch.js";
-import { describe, fillForm, inFormsWords, isSameSearch, readForm } from "./search-form.js";
+import { describe, doubtsAbout, fillForm, inFormsWords, isSameSearch, readForm } from "./search-form.js";
 import { Searches } from "./searches.js";
 import { Stored } from "./stored.js";
 
@@ -23,6 +25,9 @@ const PUZZLING_MS = 2000;
 
 const STOP_FAILED = "Stop failed";
 
+/** Long enough to read why, even if the list has stayed live. */
+const STOP_FAILED_MS = 4000;
+
 const ENDINGS = {
   unsubscribed: "The subscription was ended elsewhere.",
   expired: "The subscription has expired.",
@@ -32,7 +37,10 @@ const ENDINGS = {
 
 export class Nearest {
   #session;
-  #list = new MatchList();
+  #list;
+  #alerts;
+  #pen;
+  #stopFailedAt = 0;
   /** @type {{search: Search, watch: Watch, hasFailed?: boolean} | undefined} */
   #current;
   #asked = 0;
@@ -42,15 +50,24 @@ export class Nearest {
   /** @type {Stored<string[]>} The ids that were replaced, until the cluster has ended them. */
   #replaced = new Stored(`${STORED_AS} replaced`);
 
-  /** @type {(matches: readonly Match[]) => void} */
+  /** @type {readonly Match[]} */
+  matches = [];
   onMatches = () => {};
 
   /**
    * @param {Session} session
    * @param {L.Map} map
+   * @param {{now(): number}} clock
    */
-  constructor(session, map) {
+  constructor(session, map, clock) {
     this.#session = session;
+    this.#list = new MatchList(clock);
+    this.#alerts = new AlertList(session);
+    this.#pen = new AreaPen(
+      map,
+      () => this.map.stopFollowing(),
+      () => this.submit(),
+    );
     this.map = new NearestMap(map);
     this.liveness = new Liveness(session);
     map.on("click", ({ latlng }) => this.#pinAt(latlng));
@@ -65,6 +82,12 @@ export class Nearest {
     });
     byId("ask").addEventListener("input", () => say("problem", ""));
     byId("within").addEventListener("invalid", () => byId("filters").setAttribute("open", ""));
+    byId("drop").addEventListener("input", () => (inputById("alert").checked ||= inputById("drop").value !== ""));
+    byId("alert").addEventListener("input", () => (inputById("drop").value = ""));
+    this.liveness.onProven = (at) => {
+      if (at - this.#stopFailedAt > STOP_FAILED_MS && byId("problem").textContent?.startsWith(STOP_FAILED))
+        say("problem", "");
+    };
     byId("stop").addEventListener("click", () => this.#stop());
     // A stream that was resumed waits for its position, which another cluster may never reach.
     this.liveness.onUnknown = () => this.#watch(this.#current?.search);
@@ -83,6 +106,7 @@ export class Nearest {
     const older = this.#searches.all();
     const search = older.pop();
     if (search) fillForm(search);
+    this.#pen.refresh();
     this.#watch(search);
     for (const id of new Set([...older.map((each) => each.id), ...(this.#replaced.get() ?? [])])) this.#drop(id);
   }
@@ -92,6 +116,7 @@ export class Nearest {
    * @param {L.LatLng} place
    */
   #pinAt(place) {
+    if (this.#pen.takes(place)) return;
     const { lat, lng } = place.wrap();
     inputById("pin").value = `${lat.toFixed(5)}, ${lng.toFixed(5)}`;
     this.map.propose({ lat, lon: lng });
@@ -131,8 +156,8 @@ export class Nearest {
       PUZZLING_MS,
     );
     try {
-      const { id } = await this.#session.client.subscribe(wish);
-      if (asked === this.#asked) this.#replace({ ...wish, id });
+      const { id, position } = await this.#session.client.subscribe(wish);
+      if (asked === this.#asked) this.#replace({ ...wish, id }, position);
       else this.#drop(id);
     } catch (failure) {
       if (asked !== this.#asked) return;
@@ -157,6 +182,7 @@ export class Nearest {
       this.#forget(id);
     } catch (failure) {
       if (id === this.#stopping) this.#stopping = "";
+      this.#stopFailedAt = performance.now();
       if (id === this.#current?.search.id) say("problem", `${STOP_FAILED}: ${this.#session.explain(failure)}.`);
     } finally {
       say("stop", "Stop");
@@ -169,12 +195,15 @@ export class Nearest {
     if (this.#current?.search.id === id) this.#watch(undefined);
   }
 
-  /** @param {Search} search */
-  #replace(search) {
+  /**
+   * @param {Search} search
+   * @param {number} since
+   */
+  #replace(search, since) {
     const older = new Set([this.#current?.search, ...this.#searches.all()].map((each) => each?.id));
     this.#searches.add(search);
     for (const id of older) if (id) this.#drop(id);
-    this.#watch(search);
+    this.#watch(search, since);
   }
 
   /** @param {string} id */
@@ -194,12 +223,15 @@ export class Nearest {
   /**
    * Turns the pin, the heading and the list to one search at once.
    * @param {Search | undefined} search
+   * @param {number} [since] Its position, if it is new.
    */
-  #watch(search) {
+  #watch(search, since) {
     this.#current?.watch.close();
     this.#current = undefined;
     this.#list.clear();
-    this.onMatches([]);
+    this.matches = [];
+    this.onMatches();
+    this.#alerts.follow(search?.alert && search.id, since);
     this.map.pin(search);
     this.liveness.follow(search?.id);
     say("problem", "");
@@ -225,10 +257,7 @@ export class Nearest {
    * @returns {import("./nearwatch.js").Listener}
    */
   #listener(search) {
-    let wasInterrupted = false;
     const reach = (/** @type {number} */ position) => {
-      if (wasInterrupted && byId("problem").textContent?.startsWith(STOP_FAILED)) say("problem", "");
-      wasInterrupted = false;
       say("position", figure(position));
       this.liveness.reach(position);
     };
@@ -238,10 +267,7 @@ export class Nearest {
         this.#show(result, search);
         reach(result.position);
       },
-      onInterruption: (cause) => {
-        wasInterrupted = true;
-        this.liveness.interrupt(cause.message);
-      },
+      onInterruption: (cause) => this.liveness.interrupt(cause.message),
       onEnd: (id, reason) => {
         this.#forget(id);
         if (id !== this.#stopping) say("problem", `${ENDINGS[reason]} Press Watch to start again.`);
@@ -253,15 +279,17 @@ export class Nearest {
    * @param {Result} result
    * @param {Search} search
    */
-  #show({ matches }, { k = 0, within_m, existing }) {
+  #show({ matches }, search) {
+    const { k = 0, within_m, existing, area } = search;
     const farthest = matches.at(k - 1)?.distance_m;
     const radius = farthest ?? within_m;
     const waiting = `Waiting for ${existing ? "more" : "new"} posts: ${matches.length} of ${k} so far.`;
-    say("radius", radius === undefined ? "anywhere" : distance(radius));
-    say("hint", farthest === undefined ? waiting : "");
+    say("radius", radius === undefined ? (area ? "the area" : "anywhere") : distance(radius));
+    say("hint", farthest === undefined ? waiting + (matches.length > 0 ? "" : doubtsAbout(search)) : "");
     this.#list.show(matches, farthest);
     this.map.show(matches, radius);
-    this.onMatches(matches);
+    this.matches = matches;
+    this.onMatches();
   }
 }
 

@@ -2,8 +2,10 @@
 
 import { ClusterPanel } from "./cluster.js";
 import { Demo } from "./demo.js";
+import { GatewayClock } from "./gateway-clock.js";
 import { outlineMap } from "./maps.js";
 import { Nearest } from "./nearest.js";
+import { NearwatchError } from "./nearwatch.js";
 import { Partition } from "./partition.js";
 import { Session } from "./session.js";
 
@@ -17,22 +19,33 @@ const map = outlineMap("map", {
 });
 map.attributionControl.setPrefix("Leaflet").addAttribution("Natural Earth");
 L.control.scale({ imperial: false }).addTo(map);
-const nearest = new Nearest(session, map);
+const clock = new GatewayClock();
+const nearest = new Nearest(session, map, clock);
 const partition = new Partition();
 const cluster = new ClusterPanel(session, partition, nearest.liveness);
+keepFresh(clock);
 keepFresh(cluster);
 keepFresh(nearest.liveness);
 
-const demoState = await session
-  .impatientClient()
-  .call("GET", "/demo")
-  .catch(() => undefined);
-if (demoState) {
-  const demo = new Demo(demoState, session, map, nearest, cluster);
-  partition.frame(demo.bounds);
-  keepFresh(demo);
-}
+let knowsOfDemo = await lookForDemo();
 nearest.resume();
+while (!knowsOfDemo) {
+  await new Promise((resolve) => setTimeout(resolve, 2000));
+  knowsOfDemo = await lookForDemo();
+}
+
+/** Says whether the answer was final. */
+async function lookForDemo() {
+  try {
+    const demo = new Demo(await session.impatientClient().call("GET", "/demo"), session, map, nearest, cluster);
+    partition.frame(demo.bounds);
+    keepFresh(demo);
+    return true;
+  } catch (failure) {
+    if (!(failure instanceof NearwatchError)) throw failure;
+    return !failure.passing;
+  }
+}
 
 /** @param {{refresh(): Promise<unknown>, pauseMs?: number}} part */
 async function keepFresh(part) {

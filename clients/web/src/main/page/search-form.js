@@ -1,13 +1,18 @@
 // A search as the form's fields, and as words.
 
-import { COMMA, conditionTexts, parseConditions } from "./conditions.js";
+import { conditionTexts, parseConditions, parsePhrases, phrasesText } from "./conditions.js";
 import { element, inputById } from "./dom.js";
 
+/** @import { Polygon } from "./area.js" */
 /** @import { Where } from "./conditions.js" */
 /**
- * @typedef {Omit<import("./nearwatch.js").Subscription, "where" | "all" | "area"> & {where?: Where, all?: string[]}}
- *   Subscription As much of one as the form can ask.
+ * @typedef {Omit<import("./nearwatch.js").Subscription, "where" | "all" | "area"> & {where?: Where, all?: string[],
+ *   area?: Polygon}} Subscription As much of one as the form can ask.
  */
+
+/** A field as a refusal begins with it, and any index or attribute that follows. */
+const API_NAME =
+  /^(keywords|k|where|all|none|within_m|existing|area|alert\.drop|alert)(?:\[(\d+)\]|\.([^\s.[]+))?(?:[.[]\S*)?(?= )/;
 
 const PIN = /^\s*([-+]?\d+(?:\.\d+)?)\s*[,; ]\s*([-+]?\d+(?:\.\d+)?)\s*$/;
 
@@ -18,18 +23,29 @@ const PIN = /^\s*([-+]?\d+(?:\.\d+)?)\s*[,; ]\s*([-+]?\d+(?:\.\d+)?)\s*$/;
 export function readForm() {
   const pin = inputById("pin").value.match(PIN);
   if (!pin) throw new SyntaxError("Click the map, or type a latitude and a longitude such as 52.52, 13.405");
+  const [lat, lon] = [Number(pin[1]), Number(pin[2])];
+  if (Math.abs(lat) > 90 || Math.abs(lon) > 180) {
+    throw new SyntaxError("A pin is a latitude from -90 to 90, and then a longitude from -180 to 180");
+  }
   const within = inputById("within");
-  return {
-    lat: Number(pin[1]),
-    lon: Number(pin[2]),
-    keywords: keywordsIn("keywords") ?? [],
+  const [area, drop] = ["area", "drop"].map((id) => inputById(id).value.trim());
+  const search = {
+    lat,
+    lon,
+    keywords: keywordsIn("keywords"),
     k: inputById("k").valueAsNumber,
     within_m: within.value ? Math.round(1000 * within.valueAsNumber) : undefined,
     where: parseConditions(inputById("where").value),
     all: keywordsIn("all"),
     none: keywordsIn("none"),
     existing: inputById("existing").checked || undefined,
+    area: area ? JSON.parse(area) : undefined,
+    alert: drop ? { drop } : inputById("alert").checked ? {} : undefined,
   };
+  if (!(search.keywords || search.within_m || search.where || search.all || search.area)) {
+    throw new SyntaxError("Type a keyword, give a filter, or draw an area");
+  }
+  return search;
 }
 
 /**
@@ -37,16 +53,31 @@ export function readForm() {
  * @param {string} refusal
  */
 export function inFormsWords(refusal) {
-  return refusal.replace(
-    /^(where|all|none)(?=[.[]| must| has)/,
-    (id) => `“${inputById(id).labels?.[0].textContent?.trim()}”`,
-  );
+  return refusal.replace(API_NAME, (_, name, index, attribute) => {
+    const id = { within_m: "within", "alert.drop": "drop" }[String(name)] ?? name;
+    const field = id === "area" ? "The area" : `“${inputById(id).labels?.[0].textContent?.split(",")[0].trim()}”`;
+    if (id === "area") return field;
+    return attribute ? `“${attribute}” in ${field}` : index ? `Entry ${Number(index) + 1} of ${field}` : field;
+  });
+}
+
+/**
+ * Why a search that has found nothing may not mean what the visitor does.
+ * @param {Subscription} search
+ */
+export function doubtsAbout({ keywords = [], where }) {
+  const phrase = keywords.find((keyword) => /\s/.test(keyword));
+  return [
+    phrase ? ` “${phrase}” is one phrase; to find either word, put a comma between them.` : "",
+    where ? " Attributes and their values must be spelled as in the posts, capitals included." : "",
+  ].join("");
 }
 
 /** @param {Subscription} search */
 export function fillForm(search) {
   for (const [id, text] of Object.entries(fieldsOf(search))) inputById(id).value = text;
   inputById("existing").checked = Boolean(search.existing);
+  inputById("alert").checked = Boolean(search.alert);
 }
 
 /**
@@ -54,7 +85,8 @@ export function fillForm(search) {
  * @param {Subscription} other
  */
 export function isSameSearch(one, other) {
-  return one.existing === other.existing && JSON.stringify(fieldsOf(one)) === JSON.stringify(fieldsOf(other));
+  const all = (/** @type {Subscription} */ each) => JSON.stringify([fieldsOf(each), each.existing, each.alert]);
+  return all(one) === all(other);
 }
 
 /**
@@ -67,10 +99,11 @@ export function describe(search) {
     words.flatMap((word, i) => [i > 0 ? between : first, element("bdi", "chip", word)]);
   const { pin, within } = fieldsOf(search);
   return [
-    ...chips("", " or ", search.keywords),
+    ...(search.keywords ? chips("", " or ", search.keywords) : ["Anything"]),
     ...chips(" with ", " and ", search.all),
     ...chips(" without ", " or ", search.none),
     ...chips(" where ", " and ", conditionTexts(search.where)),
+    search.area ? " in the area," : "",
     within ? ` within ${within} km of ${pin}` : ` near ${pin}`,
   ];
 }
@@ -79,23 +112,22 @@ export function describe(search) {
  * By the id of each field.
  * @param {Subscription} search
  */
-function fieldsOf({ lat, lon, keywords = [], k, within_m, where, all = [], none = [] }) {
+function fieldsOf({ lat, lon, keywords = [], k, within_m, where, all = [], none = [], area, alert }) {
   return {
     pin: [lat, lon].map((degrees) => degrees.toLocaleString("en", { maximumFractionDigits: 7 })).join(", "),
-    keywords: keywords.join(", "),
+    keywords: phrasesText(keywords),
     k: String(k),
     within: within_m ? String(within_m / 1000) : "",
     where: conditionTexts(where).join(", "),
-    all: all.join(", "),
-    none: none.join(", "),
+    all: phrasesText(all),
+    none: phrasesText(none),
+    area: area ? JSON.stringify(area) : "",
+    drop: alert?.drop ?? "",
   };
 }
 
 /** @param {string} id */
 function keywordsIn(id) {
-  const words = inputById(id)
-    .value.split(COMMA)
-    .map((word) => word.trim())
-    .filter(Boolean);
+  const words = parsePhrases(inputById(id).value, id !== "all");
   return words.length > 0 ? words : undefined;
 }

@@ -52,6 +52,50 @@ test("the demo", async (t) => {
     await until(() => assert.equal(asked.length, 1));
   });
 
+  await t.test("acts once for a held key, and for a double click on any button", async () => {
+    const asked = [];
+    await page.route(/demo\/\w/, async (route) => {
+      asked.push(route.request().url().split("/")[4]);
+      await route.fulfill({ json: await get("/demo") });
+    });
+    await page.focus("#take-down:enabled");
+    for (let repeat = 0; repeat < 5; repeat++) await page.keyboard.down("Enter");
+    await page.keyboard.up("Enter");
+    for (const button of ["surge", "hotspot"]) await page.dblclick(`[data-press=${button}]`);
+    await page.click("[data-press=kill]");
+    await until(() => assert.deepEqual(asked, ["take-down", "surge", "hotspot", "kill"]));
+    await page.unrouteAll({ behavior: "wait" });
+  });
+
+  await t.test("gets its buttons though the first call for them fails", async () => {
+    await page.route("**/demo", (route) => route.abort(), { times: 1 });
+    await page.reload();
+    await page.locator("#take-down:enabled").waitFor();
+  });
+
+  await t.test("can be read on a phone", async (phone) => {
+    const desktop = page.viewportSize();
+    phone.after(() => page.setViewportSize(desktop));
+    await page.setViewportSize({ width: 360, height: 740 });
+    await page.route("**/demo/hotspot", async (route) => route.fulfill({ json: await get("/demo") }), { times: 1 });
+    await page.click("[data-press=hotspot]");
+    await until(async () => {
+      const names = await Promise.all((await page.locator(".city span:visible").all()).map((it) => it.boundingBox()));
+      const meet = (a, b) => a.x < b.x + b.width && b.x < a.x + a.width && a.y < b.y + b.height && b.y < a.y + a.height;
+      assert.ok(names.length > 3 && (await page.locator(".city.crowded").count()) > 0);
+      assert.ok(names.every((a) => names.every((b) => a === b || !meet(a, b))));
+    });
+    const sizes = await page
+      .locator("#demo :is(button, small)")
+      .evaluateAll((all) => all.map((it) => getComputedStyle(it).fontSize));
+    assert.deepEqual([...new Set(sizes)], ["12px"]);
+    // Both at one moment, since a banner may come or go.
+    const tops = (all) => all.map((it) => it.getBoundingClientRect().top);
+    const [radius, list] = await page.locator("#radius, #matches").evaluateAll(tops);
+    assert.ok(radius < list, `${radius} is above ${list}`);
+    await page.getByRole("application", { name: /groups/ }).waitFor();
+  });
+
   await t.test("says why a button failed, and takes that back", async () => {
     await page.route("**/demo/hotspot", (route) =>
       route.fulfill({ status: 409, json: { status: 409, detail: "not now" } }),

@@ -19,7 +19,7 @@ export async function pretendLarge(page, count) {
       subscriptions: 80_000,
       uptime_seconds: seconds,
       posts_received: 4 * seconds,
-      work_seconds_total: (i === 41 ? 0.6 : 0.3 + (((i * 37) % 100) / 100) * 0.2) * seconds,
+      expected_load: i === 41 ? 0.6 : 0.3 + (((i * 37) % 100) / 100) * 0.2,
     }));
     const nodes = [...real.nodes.filter(({ role }) => role !== "matcher"), ...matchers];
     const problems = [`${name(count - 2)} and ${name(count - 1)} are down`];

@@ -60,8 +60,7 @@ test("the page with a store", async (t) => {
     await expectList("a", "b");
     await put("a", 2, 10, { expires_at: "2999-01-01T00:00:00Z" });
     await page.locator("#matches time", { hasText: /^\d+ days left$/ }).waitFor();
-    await page.clock.setSystemTime("2999-01-02");
-    await client.withdraw("a");
+    await put("a", 2, 10, { expires_at: new Date(Date.now() + 5000).toISOString() });
     await expectList("b", "c");
     assert.deepEqual(await goneRows(), ["d bike: gone", "a bike: expired"]);
     await until(async () => assert.deepEqual(await page.locator("#matches .rank").allTextContents(), ["1", "2"]));

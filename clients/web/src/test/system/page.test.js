@@ -89,7 +89,7 @@ test("the page", async (t) => {
   await t.test("says why a subscription is refused", async () => {
     await page.fill("#keywords", "a, b, c, d, e, f");
     await page.click("#map");
-    await page.locator("#problem", { hasText: /keywords.*5/ }).waitFor();
+    await page.locator("#problem", { hasText: /“Keywords”.*5/ }).waitFor();
   });
 
   await t.test("lists the nearest posts, as text", async () => {

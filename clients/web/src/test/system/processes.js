@@ -48,6 +48,10 @@ export function whenReady(running) {
   });
 }
 
+export function startSingle(t, ...options) {
+  return whenReady(nearwatch(t, "up", "--single", "--dir", scratchPath("single"), "--port", `${PORT}`, ...options));
+}
+
 export async function startCluster(t, ...options) {
   const dir = scratchPath("cluster");
   const stores = options.includes("--stores") ? [] : ["--stores", "0"];
