@@ -88,7 +88,9 @@ final class DiskSpace {
       status.trouble(
           harm,
           "its disk has less than disk_reserve_bytes free, "
-              + (refusesPosts()
+              + (others.isEmpty()
+                  ? "so posts and subscribes are refused"
+                  : refusesPosts()
                   ? "and no %s log nodes that are up have more, so posts and subscribes may be refused"
                       .formatted(others.size() > 2 ? "three" : "two")
                   : "so it will not lead the log")
