@@ -80,7 +80,9 @@ test("the demo", async (t) => {
     await page.route("**/demo/hotspot", async (route) => route.fulfill({ json: await get("/demo") }), { times: 1 });
     await page.click("[data-press=hotspot]");
     await until(async () => {
-      const names = await Promise.all((await page.locator(".city span:visible").all()).map((it) => it.boundingBox()));
+      const names = await page
+        .locator(".city span:visible")
+        .evaluateAll((all) => all.map((it) => it.getBoundingClientRect().toJSON()));
       const meet = (a, b) => a.x < b.x + b.width && b.x < a.x + a.width && a.y < b.y + b.height && b.y < a.y + a.height;
       assert.ok(names.length > 3 && (await page.locator(".city.crowded").count()) > 0);
       assert.ok(names.every((a) => names.every((b) => a === b || !meet(a, b))));

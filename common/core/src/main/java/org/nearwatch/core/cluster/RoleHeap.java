@@ -21,11 +21,11 @@ public final class RoleHeap {
   /** So that the matcher and the store run out of room for searches at about the same time. */
   private static int percent(Role role) {
     return switch (role) {
-      case MATCHER -> 35;
-      case STORE -> 33;
-      case GATEWAY -> 15;
-      case LOG -> 10;
-      case ROUTER -> 6;
+      case MATCHER -> 50;
+      case STORE -> 24;
+      case GATEWAY -> 12;
+      case LOG -> 8;
+      case ROUTER -> 5;
       case PLANNER -> 1;
     };
   }
