@@ -91,9 +91,9 @@ final class DiskSpace {
               + (others.isEmpty()
                   ? "so posts and subscribes are refused"
                   : refusesPosts()
-                  ? "and no %s log nodes that are up have more, so posts and subscribes may be refused"
-                      .formatted(others.size() > 2 ? "three" : "two")
-                  : "so it will not lead the log")
+                      ? "and no %s log nodes that are up have more, so posts and subscribes may be refused"
+                          .formatted(others.size() > 2 ? "three" : "two")
+                      : "so it will not lead the log")
               + ": free space on that disk");
     }
     if (blamed != null && blamed.cause() != null && (isShortHere() || blamed.lasting())) {
