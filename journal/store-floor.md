@@ -29,7 +29,25 @@ A model of `market`'s lifetimes gave how often a post is written after its first
 The third row was chosen. Its worst case on the disk is the old one, but **the mean is a seventh more**. The last row is no gain, since one write costs as much as about two segments cost the questions.
 Tails then came to share the heap of the copies that a node has, not of all shards. And a merge is bounded by an estimate of the heap that it needs, which is two fifths of a file of short posts.
 
-RESULTS
+| `ChurnBench` in its steady state, µs for a post | before | after |
+|---|--:|--:|
+| Adding it | 3.4 | 2.0 |
+| Lookups | 2.2 | 1.6 |
+| Sweeps | 1.3 | 1.1 |
+| Removes | 2.6 | 1.5 |
+| Checkpoints | 3.8 | 2.8 |
+| Merges | 11.1 | 6.2 |
+| **All** | **24.4** | **15.2** |
+| A question to the shard, from cold caches | 258 | 222 |
+| Segments | 7.5 | 3.8 |
+| MB of disk | 1,302 | 1,352 |
+
+Those are one run each, an hour apart, with all the changes on this page. So **the half was missed**. Between minutes four and six, the first changes alone (the pages of removes, the rule for what is gone, tails of 53 MB, a radix sort and a flat table
+of the tail's terms) took merges from 9.2 to 5.7, and removes from 1.8 to 1.1. The compiler's usual inlining, which the launcher cuts, gained 2 to 8% in the chores and nothing elsewhere.
+
+With 200,000 listings in `ContentsBench`, run side by side, a post took 24 µs on the loop, for 31. Its chores took 46 for 64 while filling, and 75 for 77 while posts left, in 3 segments for 9.
+
+In one full `market` on the busy machine, with only the first changes and the read-ahead, the store took 114 CPU seconds. It had taken 137 in the run before, in which the other roles took 5% less.
 
 ## Overlapping the misses
 
@@ -46,6 +64,11 @@ for 7.9 and 6.9 ms before, and for 2.5 and 2.6 after. They slept 44 times, not 1
 
 A sleeper's first question says how far to wake it, and the second filled it. The fill now builds on the first answer, as [a standing survey](standing-surveys.md) does, so the second looks only at the ends of the tails.
 A new watcher's first result by a recall spends the saved question again, except in a crowd, which is refused it.
+
+## A heap of withdrawals
+
+A gateway let large batches go at 80,000 edits a second, so two need 1.25 s for 200,000, and the aim is 1 s for the last result. That pace is from before withdrawals [had a price](bug-withdrawals-unpriced.md), and before unwatched results slept.
+It is now 200,000. **That has not been timed**, nor has `catalogue` as a whole. If others' results suffer, `Editor.LOOKUPS_A_MILLISECOND` is the place.
 
 ## What stands in the way
 
