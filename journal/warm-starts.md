@@ -44,6 +44,17 @@ But watched results are rebuilt first, and nobody waits for the rest. So a holde
 That must not happen after a general restart, when the first matcher to be ready would take the groups of those a second behind it. So it needs a survivor: some matcher must have been ready for the last 20 s.
 The price is a needless rebuild when both holders are frozen for over 6 s.
 
+### Holders whose processes have ended
+
+Of those 6 s, 2 tell a silent node from a slow one, and 4 make sure that no copy is passing between two matchers whose statuses are of different moments. Neither is needed after a crash.
+A process that ends closes the planner's link to it, which a frozen one does not. And state passes only to a holder, so none is on its way if all holders have ended.
+So a matcher with a closed link and a status over 1.2 s old counts as ended, and a group with only such holders is rebuilt in that round.
+
+Matchers that end together reach that age up to half a second apart, so nothing is rebuilt while one that still seems ready has no link either.
+The price: if an operator stops the matchers one by one, seconds apart, groups are rebuilt that a restart would have replayed. That began at 6 s before.
+
+In `RebuildsTest`, a watched result is back 1.5 simulated seconds after both holders are killed.
+
 ## A matcher that comes back: built, and not kept
 
 Its copies are replaced from 5 s on, so the survivors fetch them just when they have least to spare, and later give them back. With a store a second loss costs only a rebuild, so the planner could wait.

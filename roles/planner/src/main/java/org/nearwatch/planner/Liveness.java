@@ -31,6 +31,12 @@ final class Liveness {
   /** When most are silent, they are likely to return together, and repairs would swamp the rest. */
   private static final long OUTAGE_PATIENCE_MILLIS = 60_000;
 
+  /** Longer than a status can take to come here, through a log node, after the one before. */
+  private static final long ENDED_MILLIS = 1_200;
+
+  /** The matchers whose link to this planner has closed, and that have said nothing on another. */
+  private final Set<String> unlinked = new HashSet<>();
+
   private final Map<String, Long> downSince = new HashMap<>();
   private final Map<String, Long> unreachedSince = new HashMap<>();
   private final Set<String> seenUp = new HashSet<>();
@@ -48,6 +54,7 @@ final class Liveness {
     now = nowMillis;
     downSince.keySet().retainAll(plan.members().keySet());
     seenUp.retainAll(plan.members().keySet());
+    unlinked.retainAll(plan.members().keySet());
     for (String name : plan.members().keySet()) {
       if (roster.isUp(name)) {
         seenUp.add(name);
@@ -100,6 +107,26 @@ final class Liveness {
   /** Whether most gateways have called a matcher in vain for longer than a start takes. */
   boolean isUnreached(String matcher) {
     return now - unreachedSince.getOrDefault(matcher, now) >= STARTING_PATIENCE_MILLIS;
+  }
+
+  void setLinked(String matcher, boolean isLinked) {
+    if (isLinked) {
+      unlinked.remove(matcher);
+    } else {
+      unlinked.add(matcher);
+    }
+  }
+
+  boolean isLinked(String matcher) {
+    return !unlinked.contains(matcher);
+  }
+
+  /** Whether a matcher's process is over. One that is frozen or cut off closes no link so soon. */
+  boolean hasEnded(String matcher, Roster roster) {
+    Roster.Sighting last = roster.get(matcher);
+    return !isLinked(matcher)
+        && seenUp.contains(matcher)
+        && (last == null || last.ageMillis() >= ENDED_MILLIS);
   }
 
   boolean isUp(String name) {

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.nearwatch.core.cluster.Domain;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Roster;
@@ -30,24 +31,32 @@ final class Orphans {
   /** Those with a holder that is starting, or may be. */
   private final Set<Integer> awaited = new HashSet<>();
 
+  /** Those whose holders' processes have all ended. State passes only to a holder, so none is on its way. */
+  private final Set<Integer> surelyLost = new HashSet<>();
+
   private final Set<Integer> inOutage = new HashSet<>();
   private Map<Integer, Long> sinceMillis = new HashMap<>();
   private long lastMillis;
   private long noneReadyAtMillis = Long.MIN_VALUE / 2;
 
   /** Call it after the {@link Liveness} has seen the same roster. */
-  void observe(Plan plan, Roster roster, Liveness liveness, long nowMillis) {
+  void observe(Plan plan, Roster heard, Liveness liveness, long nowMillis) {
     Map<Integer, Long> before =
         nowMillis - lastMillis > Liveness.LONGEST_GAP_MILLIS ? Map.of() : sinceMillis;
     lastMillis = nowMillis;
     sinceMillis = new HashMap<>();
     awaited.clear();
+    surelyLost.clear();
     inOutage.clear();
     ready.clear();
     outgrown.clear();
     if (!plan.hasStore()) {
       return;
     }
+    List<String> matchers = plan.withRole(Role.MATCHER).stream().map(Member::name).toList();
+    List<String> ended = matchers.stream().filter(name -> liveness.hasEnded(name, heard)).toList();
+    Roster roster = new Roster(new TreeMap<>(heard.sightings()));
+    roster.sightings().keySet().removeAll(ended);
     roster
         .sightings()
         .forEach(
@@ -60,23 +69,25 @@ final class Orphans {
               }
             });
     GroupStates states = new GroupStates(plan, roster, Map.of());
-    List<String> down =
-        plan.withRole(Role.MATCHER).stream()
-            .map(Member::name)
-            .filter(name -> !liveness.isUp(name))
-            .toList();
+    List<String> down = matchers.stream().filter(name -> !roster.isUp(name)).toList();
     boolean outage = Domain.HOST.of(plan.nodes(down)).size() > HOSTS_LOST;
-    if (plan.withRole(Role.MATCHER).stream().map(Member::name).noneMatch(ready::contains)) {
+    if (matchers.stream().noneMatch(ready::contains)) {
       noneReadyAtMillis = nowMillis;
     }
     // After a general restart, the first matcher to be ready must not take the others' groups.
     boolean hasSurvivor = nowMillis - noneReadyAtMillis >= Liveness.STARTING_PATIENCE_MILLIS;
+    // Of matchers that end together, some still seem ready for a moment.
+    boolean isSettled = matchers.stream().filter(ready::contains).allMatch(liveness::isLinked);
     long oldestPosition = roster.oldestPosition().orElse(0);
     for (Group group : plan.groups().values()) {
       if (states.isLive(group) || mayCome(group, states, oldestPosition)) {
         continue;
       }
       sinceMillis.put(group.id(), before.getOrDefault(group.id(), nowMillis));
+      if (hasSurvivor && isSettled && !outage && ended.containsAll(group.matchers())) {
+        surelyLost.add(group.id());
+        continue;
+      }
       for (String holder : group.matchers()) {
         boolean isGone =
             liveness.isDead(holder) || (hasSurvivor && !outage && liveness.wentDown(holder));
@@ -106,8 +117,9 @@ final class Orphans {
   boolean isDue(int group) {
     long patience =
         awaited.contains(group) ? Liveness.STARTING_PATIENCE_MILLIS : GroupStates.SURE_AFTER_MILLIS;
-    return lastMillis - sinceMillis.getOrDefault(group, lastMillis) >= patience
-        && !inOutage.contains(group);
+    return surelyLost.contains(group)
+        || (lastMillis - sinceMillis.getOrDefault(group, lastMillis) >= patience
+            && !inOutage.contains(group));
   }
 
   /** Whether a holder of such a group can hold the next. */

@@ -84,6 +84,7 @@ public final class Planner {
 
   public void onReport(String matcher, LoadReport report, long nowMillis) {
     book.file(matcher, report, nowMillis);
+    liveness.setLinked(matcher, true);
   }
 
   public void onOffer(SplitOffer offer) {
@@ -93,6 +94,12 @@ public final class Planner {
   /** The link to a matcher broke, so it may have restarted without what it last reported. */
   public void onLost(String matcher) {
     book.forget(matcher);
+  }
+
+  /** The same, where it was not this planner that closed the link. */
+  public void onHungUp(String matcher) {
+    onLost(matcher);
+    liveness.setLinked(matcher, false);
   }
 
   /** The prices as last fitted. */

@@ -231,7 +231,7 @@ public final class PlannerNode implements Node {
 
     @Override
     public void onClosed(Link link) {
-      planner.onLost(matcher);
+      planner.onHungUp(matcher);
     }
   }
 }

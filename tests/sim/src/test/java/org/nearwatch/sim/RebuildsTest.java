@@ -129,6 +129,25 @@ class RebuildsTest {
   }
 
   @Test
+  void aWatchedResultIsBackWithinThreeSecondsOfTheEndOfBothItsHolders() {
+    begin();
+    var sink =
+        new CheckedStream(
+            bazaar.feed, new Trace(bazaar.world), List.of(nearest), /* delta= */ true, 0);
+    var request = new Watching(List.of(nearest.key), bazaar.feed.end(), 0, /* delta= */ true, 50);
+    cluster.watch(bazaar.gateway, request, sink, _ -> {});
+    // A matcher counts as a survivor only once it has been ready for a while.
+    bazaar.world.runFor(20_000);
+    long began = bazaar.world.nowMillis();
+
+    kill(bazaar.holders(nearest));
+    long end = bazaar.write(withdrawal(2));
+
+    bazaar.await("the result", () -> sink.progress() >= end);
+    assertThat(bazaar.world.nowMillis() - began).isLessThan(3000);
+  }
+
+  @Test
   void aFirstDeltaAfterARebuildLeavesOutAMatchThatNeverLeft() {
     resumeAfterARebuild(() -> {});
   }
