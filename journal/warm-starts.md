@@ -53,7 +53,7 @@ So a matcher with a closed link and a status over 1.2 s old counts as ended, and
 Matchers that end together reach that age up to half a second apart, so nothing is rebuilt while one that still seems ready has no link either.
 The price: if an operator stops the matchers one by one, seconds apart, groups are rebuilt that a restart would have replayed. That began at 6 s before.
 
-In `RebuildsTest`, a watched result is back 1.5 simulated seconds after both holders are killed.
+In `RebuildsTest`, a watched result is back 1.5 simulated seconds after both holders are killed. It was not timed on real processes, where listing and filling a group add to that.
 
 ## A matcher that comes back: built, and not kept
 

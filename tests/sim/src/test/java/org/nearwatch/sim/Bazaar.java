@@ -42,7 +42,7 @@ final class Bazaar {
 
   /**
    * Groups stay as they are, nothing sleeps, and the log keeps all of the feed, unless {@code
-   * changed} says so.
+   * changed} or a {@link SleepingBazaars} says so.
    */
   Bazaar(UnaryOperator<Settings> changed) {
     this(1, changed);
@@ -57,7 +57,7 @@ final class Bazaar {
         changed.apply(
             Settings.DEFAULTS
                 .with(Setting.STORE_SHARDS, 2)
-                .with(Setting.AWAKE_SECONDS, 0)
+                .with(Setting.AWAKE_SECONDS, SleepingBazaars.awakeSeconds())
                 .with(Setting.CHECKPOINT_MILLIS, 500)
                 .with(Setting.DISK_RESERVE_BYTES, Cluster.DISK_RESERVE_BYTES));
     cluster = new Cluster(world, dice.split(), _ -> settings, Offering.STORE);

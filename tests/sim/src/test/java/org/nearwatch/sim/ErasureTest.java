@@ -286,7 +286,10 @@ class ErasureTest {
   private void assertErased() throws IOException {
     assertThat(rolesWith(SECRET)).isEmpty();
     assertThat(bazaar.problems()).noneMatch(each -> each.contains("cannot erase"));
-    assertThat(rolesWith(LIVE)).contains(Role.MATCHER, Role.STORE);
+    assertThat(rolesWith(LIVE)).contains(Role.STORE);
+    if (SleepingBazaars.awakeSeconds() == 0) {
+      assertThat(rolesWith(LIVE)).contains(Role.MATCHER);
+    }
     assertThat(bazaar.result(nearest)).containsExactly(live);
     assertThat(bazaar.result(bazaar.subscribe(true))).containsExactly(live);
   }

@@ -48,6 +48,11 @@ class RebuildsTest {
     begin(UnaryOperator.identity());
   }
 
+  /** Only then are results filled with nobody watching. */
+  private void beginAllAwake() {
+    begin(settings -> settings.with(Setting.AWAKE_SECONDS, 0));
+  }
+
   /** One subscription and its lamps, which the log has trimmed. */
   private void begin(UnaryOperator<Settings> changed) {
     bazaar = new Bazaar(settings -> changed.apply(settings.with(Setting.RETENTION_BYTES, 0)));
@@ -275,7 +280,7 @@ class RebuildsTest {
   /** The second reads the store much later, and must come to the same with the first's fills. */
   @Test
   void trapCopiesThatReadTheStoreAtDifferentTimesAgree() {
-    begin();
+    beginAllAwake();
     Subscription leaver = bazaar.subscribe(true);
     rebuildWithoutTheStore();
     List<NodeSpec> holders = bazaar.holders(nearest);
@@ -341,7 +346,7 @@ class RebuildsTest {
 
   /** Rebuilds 6,000 subscriptions from a store that is 400 ms away. */
   private void beginABacklogOfFills(int apart, int linkBytes) {
-    begin();
+    beginAllAwake();
     for (int first = 0; first < 6000; first += 150) {
       bazaar.write(each(first, first + 149, north -> search(north * apart, true)));
       bazaar.world.runFor(200);

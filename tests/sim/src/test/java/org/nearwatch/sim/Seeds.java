@@ -23,6 +23,9 @@ final class Seeds {
 
   private static final List<String> STORE_FIGURES =
       List.of(
+          "sleeps_total",
+          "wakes_total",
+          "dormant_reads_total",
           "widens_total",
           "fills_total",
           "fills_short_total",
@@ -38,8 +41,11 @@ final class Seeds {
 
   private final Offering offering;
 
-  private Seeds(Offering offering, long first, long count, int threads) {
+  private final boolean sleeps;
+
+  private Seeds(Offering offering, boolean sleeps, long first, long count, int threads) {
     this.offering = offering;
+    this.sleeps = sleeps;
     try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
       LongStream.range(first, first + count).forEach(seed -> pool.execute(() -> run(seed)));
     }
@@ -51,9 +57,14 @@ final class Seeds {
    * @param mustHappen so that the seeds cannot pass by doing too little
    */
   static void require(Offering offering, long quickShare, List<String> mustHappen) {
+    require(offering, /* sleeps= */ false, quickShare, mustHappen);
+  }
+
+  /** The same, perhaps with the default of {@code awake_seconds} in place of 0. */
+  static void require(Offering offering, boolean sleeps, long quickShare, List<String> mustHappen) {
     long count = Long.getLong("sim.seeds", quickShare);
     int threads = Integer.getInteger("sim.threads", 2);
-    Seeds seeds = new Seeds(offering, Long.getLong("sim.first", 1), count, threads);
+    Seeds seeds = new Seeds(offering, sleeps, Long.getLong("sim.first", 1), count, threads);
 
     seeds.counts.forEach((kind, times) -> System.out.printf("%,12d  %s%n", times, kind));
     assertThat(seeds.failures.values().stream().limit(FAILURES_SHOWN).toList()).isEmpty();
@@ -64,7 +75,7 @@ final class Seeds {
   }
 
   private void run(long seed) {
-    Simulation simulation = new Simulation(seed, offering);
+    Simulation simulation = new Simulation(seed, offering, sleeps ? Cluster::withDefaultSleep : drawn -> drawn);
     try {
       simulation.run();
       simulation.trace.count("seeds passed");
@@ -91,7 +102,7 @@ final class Seeds {
         switch (offering) {
           case PLAIN -> "SeedsTest";
           case FILTERS -> "'StoreSeedsTest#*Filters*'";
-          case STORE -> "'StoreSeedsTest#*ComeAndGo'";
+          case STORE -> sleeps ? "SleepingSeedsTest" : "'StoreSeedsTest#*ComeAndGo'";
         };
     return "mvn -Dquick -pl tests/sim -am test -Dtest=%s -Dsim.first=%d -Dsim.seeds=1 -Dtest.log=debug"
         .formatted(test, seed);
