@@ -7,7 +7,7 @@ import org.nearwatch.engine.Engine;
 
 /** Follows one subscription through the feed alone, for what no client is ever shown. */
 record Replay(Feed feed, Subscription subscription) {
-  /** Whether its result was waiting for a fill at the end of a tick. */
+  /** Whether its result was waiting for a fill, or asleep, at the end of a tick. */
   boolean isShortAt(long position) {
     long own = subscription.key.position();
     long after = subscription.lastRebuildBy(position);
@@ -34,7 +34,7 @@ record Replay(Feed feed, Subscription subscription) {
       batch.endTick(end);
       engine.apply(batch);
     }
-    return engine.shortCount() > 0;
+    return engine.shortCount() + engine.sleepers() > 0;
   }
 
   private static boolean concernsIt(byte kind) {
