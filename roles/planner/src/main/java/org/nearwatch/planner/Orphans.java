@@ -31,7 +31,10 @@ final class Orphans {
   /** Those with a holder that is starting, or may be. */
   private final Set<Integer> awaited = new HashSet<>();
 
-  /** Those whose holders' processes have all ended. State passes only to a holder, so none is on its way. */
+  /**
+   * Those whose holders' processes have all ended. State passes only to a holder, so none is on its
+   * way.
+   */
   private final Set<Integer> surelyLost = new HashSet<>();
 
   private final Set<Integer> inOutage = new HashSet<>();

@@ -143,7 +143,8 @@ final class Cluster {
         .with(Setting.GROUP_SUBSCRIPTIONS, dice.of(6, 9, 14))
         .with(Setting.MERGE_AFTER_MILLIS, dice.of(0, 0, 1000))
         .with(Setting.ROUTER_RING_BYTES, dice.of(0, 4 << 10, 64 << 10))
-        // Or most would soon sleep, and lists would meet few faults. SleepingSeedsTest has the default.
+        // Or most would soon sleep, and lists would meet few faults. SleepingSeedsTest has the
+        // default.
         .with(Setting.AWAKE_SECONDS, 0)
         .with(Setting.BALANCE_FLOOR_MILLICORES, dice.of(0, 50, 50))
         .with(Setting.DISK_RESERVE_BYTES, DISK_RESERVE_BYTES);

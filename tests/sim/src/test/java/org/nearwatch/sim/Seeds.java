@@ -75,7 +75,8 @@ final class Seeds {
   }
 
   private void run(long seed) {
-    Simulation simulation = new Simulation(seed, offering, sleeps ? Cluster::withDefaultSleep : drawn -> drawn);
+    Simulation simulation =
+        new Simulation(seed, offering, sleeps ? Cluster::withDefaultSleep : drawn -> drawn);
     try {
       simulation.run();
       simulation.trace.count("seeds passed");

@@ -11,5 +11,4 @@ class SleepingClocksTest {
 
   @Nested
   class NewExpiry extends NewExpiryTest {}
-
 }

@@ -8,5 +8,4 @@ import org.junit.jupiter.api.extension.ExtendWith;
 class SleepingErasureTest {
   @Nested
   class Erasure extends ErasureTest {}
-
 }

@@ -3,7 +3,10 @@ package org.nearwatch.sim;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.extension.ExtendWith;
 
-/** The other scripts, with results that sleep as they do by default. Those that count the fills of unwatched results, or read them with the store down, have no meaning then. */
+/**
+ * The other scripts, with results that sleep as they do by default. Those that count the fills of
+ * unwatched results, or read them with the store down, have no meaning then.
+ */
 @ExtendWith(SleepingBazaars.class)
 class SleepingScriptsTest {
   @Nested
@@ -20,6 +23,4 @@ class SleepingScriptsTest {
 
   @Nested
   class OverlappingWaits extends OverlappingWaitsTest {}
-
-
 }
