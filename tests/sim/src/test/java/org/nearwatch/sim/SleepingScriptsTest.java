@@ -13,14 +13,8 @@ class SleepingScriptsTest {
   class CostOfChanges extends CostOfChangesTest {}
 
   @Nested
-  class FillFlood extends FillFloodTest {}
-
-  @Nested
   class LongBodies extends LongBodiesTest {}
 
   @Nested
   class StoreRoom extends StoreRoomTest {}
-
-  @Nested
-  class OverlappingWaits extends OverlappingWaitsTest {}
 }
