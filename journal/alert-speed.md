@@ -41,6 +41,9 @@ these changes ran twice each, in turn. The bench was at its limit in all four, a
 
 So it catches up faster, and where no core is spare, others may wait a little longer meanwhile.
 
+With half of the changes in place, the manual's run for four cores passed its gate once, on a busy machine (seed 7, 20 s). Alerts' p50 and p99 were 24 and 322 ms,
+and acknowledgements' 20 and 230, so there most of the wait came before the alert index.
+
 ## `forward`
 
 "Five seconds for 100,000 events" was mostly the JVM: over half was the compiler, and each further event took 20 µs. These are
