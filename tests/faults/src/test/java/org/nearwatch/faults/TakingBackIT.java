@@ -118,7 +118,9 @@ class TakingBackIT {
     dir = Programs.freshFolder("edit-kept");
     Path aside = Programs.freshFolder("edit-kept-aside");
     String description = Cluster.description(Cluster.PORT, "\"checkpoint_millis\": 200");
-    file = Files.writeString(aside.resolve("cluster.json"), Cluster.withStores(description, Cluster.PORT + 6));
+    file =
+        Files.writeString(
+            aside.resolve("cluster.json"), Cluster.withStores(description, Cluster.PORT + 6));
     List<String> behind = List.of("log-1", "matcher-1", "matcher-2");
     try (var cluster = start()) {
       assertThat(bikes(cluster)).isEmpty();
@@ -143,7 +145,8 @@ class TakingBackIT {
     recover("log-1", "log-2", "log-3");
 
     try (var cluster = start()) {
-      assertThat(cluster.insist("GET", "/v1/subscriptions", "").findPath("keywords").toString()).isEqualTo("[\"blue\"]");
+      assertThat(cluster.insist("GET", "/v1/subscriptions", "").findPath("keywords").toString())
+          .isEqualTo("[\"blue\"]");
       assertThat(bikes(cluster)).containsExactly("blue bike");
       change(cluster, "red");
       assertThat(bikes(cluster)).containsExactly("red bike");
@@ -151,11 +154,12 @@ class TakingBackIT {
   }
 
   private long change(Cluster cluster, String keyword) throws Exception {
-    String body = SUBSCRIBE.replace("bike", keyword).replace("\"k\":1", "\"k\":5,\"key\":\"" + keyword + '"');
+    String body =
+        SUBSCRIBE.replace("bike", keyword).replace("\"k\":1", "\"k\":5,\"key\":\"" + keyword + '"');
     return cluster.insist("PUT", "/v1/subscriptions/" + search, body).required("position").asLong();
   }
 
-/** The result of one subscription, which the first call makes. */
+  /** The result of one subscription, which the first call makes. */
   private List<String> bikes(Cluster cluster) throws Exception {
     if (search == null) {
       String subscribe = SUBSCRIBE.replace("\"k\":1", "\"k\":5");
