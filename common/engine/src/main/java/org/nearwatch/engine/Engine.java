@@ -228,6 +228,7 @@ public final class Engine {
     }
     Sieve sieve = store.sieve;
     long removals = judge.removals;
+    long candidates = judge.candidates;
     int count = sieve.sift(batch, picks, fromPost, toPost, kind);
     Push rare = push(batch, store.filters.index, removing, q.valued, q.valuedCount);
     Push others = push(batch, store.index, removing, q.sifted, count);
@@ -238,7 +239,7 @@ public final class Engine {
       others.setGates();
     }
     if (removing) {
-      sieve.holdings.review(count, judge.removals - removals);
+      sieve.holdings.review(count, judge.candidates - candidates, judge.removals - removals);
     }
   }
 

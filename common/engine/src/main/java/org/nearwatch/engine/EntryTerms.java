@@ -49,9 +49,12 @@ final class EntryTerms {
     }
   }
 
-  /** Hears what a run of removes came to. Marking an entry costs about a twentieth of a probe. */
-  void review(int probes, long removals) {
-    futile = Math.max(0, futile + probes - FAIR_PROBES * removals);
+  /**
+   * Hears what a run of removes came to. Marking an entry costs about a twentieth of a probe, and a
+   * candidate about half. In a crowd of newcomers, one probe finds dozens that are too young.
+   */
+  void review(int probes, long candidates, long removals) {
+    futile = Math.max(0, futile + probes + candidates / 2 - FAIR_PROBES * removals);
     int longs = subscriptions.awakePlaces() / ENTRIES_A_LONG;
     if (futile > longs + subscriptions.byPosition.size() / ENTRIES_A_LONG) {
       futile = 0;
