@@ -49,6 +49,9 @@ With 200,000 listings in `ContentsBench`, run side by side, a post took 24 µs o
 
 In one full `market` on the busy machine, with only the first changes and the read-ahead, the store took 114 CPU seconds. It had taken 137 in the run before, in which the other roles took 5% less.
 
+On 32 idle cores, with all but the reads from a cold disk, the store took about 105 CPU seconds of a `market`, where 0.5.0's took about 140. That is 2.5 to 5.5 cores before the surge, as merges come and go, and 3 to 4 in it. Those three runs also had changes to gateways and matchers.
+Reads of sleepers had a p99 of 1.3 to 1.7 s, and late watches 2.1 to 2.7, while the worst matcher lagged by 0.4 to 1.3 s. Nothing was run again at ten times the size.
+
 ## Overlapping the misses
 
 Java has no prefetch. `ReadAhead` reads a byte of each cache line that is about to be needed, so that nothing waits for one alone. A bad sector then raises an error at some later safepoint, which a native call forces inside the `try`.
