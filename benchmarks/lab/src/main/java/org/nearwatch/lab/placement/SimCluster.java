@@ -30,6 +30,7 @@ final class SimCluster {
   private final List<SimRouter> routers = new ArrayList<>();
   private final Int2ObjectLinkedOpenHashMap<SimGroup> groups = new Int2ObjectLinkedOpenHashMap<>();
   private final BoxPrice price;
+  private long ticks;
   private long boxes;
   private long position;
   private long nowMillis;
@@ -118,12 +119,12 @@ final class SimCluster {
     routerLoad.tick(millis, posts, deliveries, narrowed);
   }
 
-  private static Tick tickOf(RecordBatch batch, long end) {
+  private Tick tickOf(RecordBatch batch, long end) {
     WireWriter out = new WireWriter();
     for (int i = 0; i < batch.size(); i++) {
       out.bytes(batch.array(i), batch.offset(i), batch.length(i));
     }
-    return new Tick(0, end, 0, batch.size(), out.array(), 0, out.size());
+    return new Tick(++ticks, end, 0, batch.size(), out.array(), 0, out.size());
   }
 
   private static void pickEveryPost(RecordBatch batch, SimGroup group) {
