@@ -52,3 +52,7 @@ That was written before 0.4.0's [real runs](300-matchers-0.4.md), which gave 1.4
 
 [The real run](300-matchers-0.6.md) then gave 1.26 with 659 moves. So splits now wait 2 s among many matchers and not 8, a matcher that awaits one keeps its cold groups, and a move's fixed price grows with the matchers.
 
+The simulator shows little gain from those three. With 6 million subscriptions, two jumps took 327 moves where they had taken 353, and settled balance was 1.16 both times. The first 10 s of the first jump were worse, at 2.78 against 1.96, and those of the second
+a little better. Each is one run. They were kept for what the real planner's log showed, since the simulator's small groups need few splits.
+
+Fan-out in those two runs was 8.1 and 8.7, and means little: the simulator gave every tick the number 0, so its routers never let go of a newcomer, and followed no more once they had 4,096. That is mended.

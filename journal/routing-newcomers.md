@@ -42,3 +42,8 @@ With a store it is off. A post that was counted may be removed in a tick that th
 
 A box has 64 bits and needs them all. A flag beside it would have changed the messages, the table's two layouts and its queue. So the flag is the parity of a tall box's width, and a disc is still a valid box for an older router.
 An older matcher's boxes are made odd as they arrive. A whole summary has no discs, since it is worked out by subscription and not by term. They come with each term's next narrowing.
+
+## What it cost a small cluster
+
+The first version counted every post that a screen saw. Among 8 matchers most posts lie in the older box anyway, and screens took 37% of a router's profile. Posts in that box are no longer counted, which can only loosen a bound. The saving was not measured.
+On [300 real matchers](300-matchers-0.6.md) the first version took about a tenth of a router.

@@ -15,6 +15,8 @@ final class PlainScan {
     RecordBatch batch = model.batch();
     tick.forEach(batch::add);
     for (Router router : routers) {
+      // A tick's first routing also withholds what newcomers cannot need. A second goes by boxes.
+      router.route(tick, new Tally(), (_, _, _) -> {});
       router.route(
           tick,
           new Tally(),
