@@ -752,4 +752,5 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-alert-reader-chases-trimming](bug-alert-reader-chases-trimming.md): The `oldest` of a 410 was trimmed before it was told.
 - [where-the-time-goes](where-the-time-goes.md): `market` at full size, phase by phase, beside what the hardware could do.
 - [single-server](single-server.md): Every role in one process: a log with no Raft, sockets in the folder, and what an idle JVM costs.
+- [python-client](python-client.md): Writes that wait, streams as iterators, and how a PostgreSQL table is followed.
 - [300-matchers-0.6](300-matchers-0.6.md): Sets of routers, followed newcomers and counted work on 300 real matchers.

@@ -21,9 +21,9 @@ public final class RoleHeap {
   /** So that the matcher and the store run out of room for searches at about the same time. */
   private static int percent(Role role) {
     return switch (role) {
-      case MATCHER -> 50;
-      case STORE -> 24;
-      case GATEWAY -> 12;
+      case MATCHER -> 45;
+      case STORE -> 30;
+      case GATEWAY -> 11;
       case LOG -> 8;
       case ROUTER -> 5;
       case PLANNER -> 1;
