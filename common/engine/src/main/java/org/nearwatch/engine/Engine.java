@@ -102,7 +102,8 @@ public final class Engine {
     advance(batch, picks);
     postsProbed += picks.postCount();
     judge.reaches.forgetBorrowed();
-    if (hasSpares() || batch.hasSpares()) {
+    // One that has lost its k has no spares, but its end is dated by its tick.
+    if (hasSpares() || batch.hasSpares() || !store.subscriptions.versions.isEmpty()) {
       applyByTick(batch, picks);
     } else {
       applyBetweenRespells(batch, picks);

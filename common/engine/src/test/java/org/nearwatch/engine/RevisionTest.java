@@ -69,9 +69,7 @@ class RevisionTest {
     assertThat(hand.engine.size()).isZero();
   }
 
-  @Test
-  void oneThatLosesItsKIsEmptyFromThereAndMayGetOneAgain() {
-    hand.post(1, "a");
+  private long dropK() {
     var facts =
         new SubscribeFacts(
             0,
@@ -82,7 +80,24 @@ class RevisionTest {
             new byte[0],
             new byte[0],
             Tags.NONE.with(Tags.Tag.ALERT, new byte[0]));
-    long emptied = revise(Records.subscribe(0, 0, 0, "a".getBytes(UTF_8), facts, new byte[0]));
+    return revise(Records.subscribe(0, 0, 0, "a".getBytes(UTF_8), facts, new byte[0]));
+  }
+
+  @Test
+  void trapTheEndOfOneThatLostItsKIsDatedByItsOwnTick() {
+    hand.engine.keepTrail(new Trail.Room(1 << 20));
+    dropK();
+    var _ = hand.engine.takeTrail();
+
+    long end = hand.play(Records.unsubscribe(hand.engine.key(subscription)));
+
+    assertThat(hand.engine.takeTrail().pasts()).extracting(Trail.Past::until).containsOnly(end);
+  }
+
+  @Test
+  void oneThatLosesItsKIsEmptyFromThereAndMayGetOneAgain() {
+    hand.post(1, "a");
+    long emptied = dropK();
     hand.reload();
     hand.post(1, "a");
     assertThat(hand.view(subscription).result())
