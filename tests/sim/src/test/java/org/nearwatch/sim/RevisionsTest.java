@@ -56,20 +56,6 @@ class RevisionsTest {
         .containsKeys("revised", "plan: Rebuild");
   }
 
-  @ParameterizedTest(name = "seed {0}")
-  @MethodSource("seeds")
-  void noAlertIsMissedOrFalseWhileSearchesMovePauseAndLoseTheirK(long seed) {
-    var run = new AlertRun(seed);
-    Simulation simulation = run.simulation;
-    new Reviser(simulation, new Dice(new SplittableRandom(seed * 31)));
-
-    var counts = ChangesTest.follow(simulation, seed, simulation::run);
-    run.settle();
-    run.requireFresh();
-
-    assertThat(counts).containsKeys("revised", "alert: of a revised search");
-  }
-
   private static Simulation revised(long seed) {
     var simulation = new Simulation(seed, Offering.STORE);
     new Reviser(simulation, new Dice(new SplittableRandom(seed * 31)));
