@@ -3,13 +3,8 @@ package org.nearwatch.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.SplittableRandom;
-import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.nearwatch.core.cluster.NodeSpec;
-import org.nearwatch.core.cluster.Role;
-import org.nearwatch.testkit.SimDisk;
 
 /** Like {@link AlertsTest}, while searches are revised. */
 class RevisedAlertsTest {
