@@ -40,6 +40,8 @@ To keep a block's size through a sleep would need no compaction, but every awake
 The last run logged each resumed watch, and all 12 had one cause. The watch had been told "the same", so its gateway had no order to compare with. A later sleep came under it, since a keep was late, and the recall was made only once for a watch.
 Now each wait is dated until a result has been sent. A recall that fails while the store is down or busy is also made again, if the watch has just waited for that store anyway.
 
+One run with faults afterwards had 1 repeated match in 6,799 deltas, 6 s after its resume. It was not traced. A recall that has failed, or that is dropped for an overdue match, is not made again, and either could explain it.
+
 | Further option | Verdict |
 |---|---|
 | Give the gateway the order with "the same", so that it drops repeats itself | It needs no store. But a reader may hold a later result than that cut's, with a post that has left since, and would keep it |
