@@ -65,3 +65,25 @@ Keeping a group's copies in one set would save about 3 cores (computed), but wou
 
 **Does the gate pass on another seed when no gateway's host is starved, do the planner's changes cut the moves, and what does a lost matcher cost?** The first two were changed or explained only in the simulator, and the third has never been run at this size.
 The cluster is the same. A matcher loses power in the measured time, and the gate is not told of it.
+
+## The second run
+
+It had commit 9ef682e7 and seed 89 (`reports/300-matchers-0.6-second`). Every result was right. **The gate failed again, and the first question is not answered**: the hosts were fuller than before.
+They withheld 1.7 of one gateway's 3 cores through the measured time, and 3.3 of all the gateways' 27. Loading was slower from its first minute.
+
+| | first run | second run |
+|---|--:|--:|
+| freshness p50; p99; max, ms | 106; 336; 6,140 | 134; 2,361; 6,532 |
+| refusals after loading | 0 | 2,033 |
+| fan-out | 10.9 | 10.9 |
+| balance by counted work, median window | 1.26 | 1.19 |
+| moves in 180 s | 659 | 573 |
+| cores in use | 39.6 | 42.3 |
+
+The last four rows depend little on the hosts. The planner's changes gained a little, or the seed did. Three jumps of the hotspot and a surge share those moves.
+
+The matcher was lost at second 317. For the next 10 s no write waited over 0.8 s, nor a stream over 1.3, which is as before it. At second 328 waits rose to 8.1 s. Its copies were being replaced just then, but that gateway had also lost 2.0 to 2.4 cores.
+The run cannot tell the two apart. Nor does it rule out that one of the changes since the first run made things worse.
+
+**What both runs show** is that one slow gateway among nine sets every figure. It still takes its ninth of the posts, and a post that enters late is late for every watcher. It answers, so nothing leaves it.
+The next thing to try is that writers prefer the gateways that answer soonest, or that a gateway which is behind stops being ready while the others are not.

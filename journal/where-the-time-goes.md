@@ -75,3 +75,25 @@ A matcher went silent and lost power 2 s into the surge, and was started again 2
 | The store node is lost and returns | 938 | 947 |
 
 No gateway or log node was lost, and on eight machines those cost most.
+
+## One machine, after the first changes
+
+The [door](door-windows.md) now goes by the present wait, the store's loops no longer stall, and matchers read cached bodies on their loops. These are three runs of each in turn, of the one-machine `market` with seed 31, on an idle machine of 32 cores.
+The host kept the cores waiting for 490 and 270 s in the first pair, and for 3 to 13 s in the others. No run had a wrong result, and all failed the gate.
+
+| | the new door alone, e8e7712d | with the store's, gateways' and matchers' changes up to e1792bfb |
+|---|--:|--:|
+| p99, ms | 19,509; 1,421; 2,475 | 2,025; 9,309; 2,588 |
+| Refusals | 582; 0; 0 | 0; 186; 0 |
+| CPU seconds | 581; 620; 635 | 531; 584; 552 |
+| of the store | 135; 130; 133 | 102; 116; 97 |
+| of matchers | 229; 269; 280 | 220; 247; 238 |
+| of gateways | 147; 151; 151 | 143; 150; 146 |
+
+So the door took the p99 from 6 to 13 s to about 2, and the rest saved a tenth of the CPU and no time.
+
+**What stands in the way.** Here the machine is busy, where the real ones waited. In the surge the nodes take 22 to 24 of its 32 virtual cores, beside the load generator. Matchers take 11 to 13, and send 450,000 to 650,000 results a second.
+The worst matcher is 400 to 750 ms behind from the surge's first seconds, though the busiest loop runs only 36 to 77% of the time. On another, busy machine, the scheduler's counts showed loops waiting for a core for 27 to 39% of those seconds, while the 14 compilers took 3.6 to 5 cores.
+Each of the 300,000 newcomers keeps its own list, twice, though they share ten words and one spot: at full size that was 4.6 million insertions a second. Only a design in which a crowd shares its lists would remove that.
+
+The full size has not been run again since these changes.
