@@ -68,7 +68,8 @@ export class Demo {
         // The city may be anywhere, and the visitor may be looking at one street.
         if (button.dataset.press !== "kill") {
           nearest.map.stopFollowing();
-          map.fitBounds(this.bounds);
+          // Leaflet learns of a new size only in the next frame, and ignores a zoom while another is animated.
+          map.invalidateSize().fitBounds(this.bounds, { animate: false });
         }
         this.#press(`/demo/${button.dataset.press}`);
       });
