@@ -96,4 +96,17 @@ So the door took the p99 from 6 to 13 s to about 2, and the rest saved a tenth o
 The worst matcher is 400 to 750 ms behind from the surge's first seconds, though the busiest loop runs only 36 to 77% of the time. On another, busy machine, the scheduler's counts showed loops waiting for a core for 27 to 39% of those seconds, while the 14 compilers took 3.6 to 5 cores.
 Each of the 300,000 newcomers keeps its own list, twice, though they share ten words and one spot: at full size that was 4.6 million insertions a second. Only a design in which a crowd shares its lists would remove that.
 
+Later, with seed 47 and in turn with 0.5.0, in ms. The host stalled 0.5.0's first run, and all six failed the gate:
+
+| three runs each | 0.5.0 | cf369723 |
+|---|--:|--:|
+| The headline's p99 | 30,654; 27,084; 27,793 | 6,965; 1,248; 2,734 |
+| Freshness, p99 | 5,907; 5,955; 2,840 | 3,070; 844; 1,948 |
+| A read of the unwatched, p99 | 2,915; 2,227; 795 | 2,359; 969; 2,124 |
+| A late watch's first result, p99 | 1,117; 1,120; 740 | 2,697; 1,689; 2,407 |
+| Refusals | 1,188; 788; 857 | 92; 0; 0 |
+| CPU seconds in 30 s | 612; 631; 648 | 568; 548; 560 |
+
+A late watch now gets its first result from the store without waiting for its wake, and that gained nothing here.
+
 The full size has not been run again since these changes.
