@@ -40,6 +40,7 @@
     <module>clients/values</module>
     <module>clients/kafka</module>
     <module>clients/web</module>
+    <module>upgrade</module>
     <module>cli</module>
     <module>benchmarks/workload</module>
     <module>benchmarks/bench</module>
@@ -286,11 +287,10 @@
           <plugin>
             <artifactId>maven-surefire-plugin</artifactId>
             <configuration>
-              <forkCount>1</forkCount>
               <!-- Only ends a job that would hang. -->
-              <forkedProcessTimeoutInSeconds>1800</forkedProcessTimeoutInSeconds>
+              <forkedProcessTimeoutInSeconds>3600</forkedProcessTimeoutInSeconds>
               <systemPropertyVariables>
-                <jqwik.database>target/${tempDir}.jqwik</jqwik.database>
+                <jqwik.database>target/${tempDir}-${surefire.forkNumber}.jqwik</jqwik.database>
               </systemPropertyVariables>
             </configuration>
           </plugin>

@@ -2,7 +2,7 @@ openapi: 3.1.0
 info:
   title: Nearwatch
   version: 0.6.0
-  description: Standing k-nearest keyword subscriptions. api.md explains the promises behind these shapes.
+  description: Standing k-nearest keyword subscriptions. api.md introduces them, and reference/ explains how they behave.
   license: { name: Apache-2.0, identifier: Apache-2.0 }
 servers:
   - url: http://127.0.0.1:7700

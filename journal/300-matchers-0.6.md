@@ -87,3 +87,29 @@ The run cannot tell the two apart. Nor does it rule out that one of the changes 
 
 **What both runs show** is that one slow gateway among nine sets every figure. It still takes its ninth of the posts, and a post that enters late is late for every watcher. It answers, so nothing leaves it.
 The next thing to try is that writers prefer the gateways that answer soonest, or that a gateway which is behind stops being ready while the others are not.
+
+## The question of a third run
+
+**Does the gate pass now that writers and streams [leave a slow gateway](slow-gateway.md)?** Both runs failed on one, and the second did not rule out a regression. The cure has been tried only with three gateways on one machine,
+where no host starves one of its own accord. The cluster is the same, with a new seed and no fault.
+
+## The third run
+
+It had commit 30b7e686 and seed 103 (`reports/300-matchers-0.6-third`). **The gate passed**, with no refusal after loading and every result right.
+
+| | Aim | first run | third run |
+|---|--:|--:|--:|
+| Freshness p50; p99; max, ms | p99 200 | 106; 336; 6,140 | 114; **333**; 945 |
+| First results' p99, ms | 500 | 413 | 402 |
+| The worst freshness in the first 20 s after loading, ms | | 2,902 | 4,956 |
+| Fan-out | 12 | 10.9 | 11.1 |
+| Balance by counted work, median window | 1.2 | 1.26 | 1.19 |
+| Moves for a jump | 200 | 220 | **219** |
+| Cores in use | 30 | 39.6 | **43.3** |
+
+**It does not show that leaving a slow gateway works at this size.** No host took more than 0.26 of a gateway's cores on average, and no stream moved. It shows that the second run's p99 of 2,361 was not a lasting regression,
+and that the new rule sent no stream away from a sound gateway. The second run's 191 moves were its seed's.
+
+**What stands in the way.** Outside the surge the p99 is 222, and in it 345. The typical change takes 114 ms where 25 are needed: 48 until it is acknowledged, and the rest in routers, matchers and the gateway's linger.
+The nine gateways used 17 of their 27 cores, 4.4 of them for the tunnel, and had a thread waiting for a core 44% of the time. Matchers took 28 cores, as before for frames and boxes far more than for matching.
+Cores rose by a tenth from the first run, and in every role, which suggests slower machines. That was not checked.

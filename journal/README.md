@@ -1,20 +1,38 @@
 # Journal
 
-Each entry records one decision or investigation: the problem, the options with their numbers, the choice, and the wrong guesses. An entry describes the
-code as it was when it was written, so its class names, paths and figures may have changed since. Some use terms of their own, which the manual has since dropped. The [manual](../README.md#manual) describes the present.
+Each entry records one decision or investigation: the problem, the options with their numbers, the choice, and the wrong guesses. Begin with
+[the key decisions](#the-key-decisions). The other entries follow by subject, and those on single bugs, which are over half, come last.
 
-**Superseded** marks an entry whose design or figures have been replaced. [reports/](reports) has the raw output of the runs on separate machines.
+An entry describes the code as it was when it was written, so its class names, paths, terms and figures may have changed since. The
+[manual](../README.md#manual) describes the present. **Superseded** marks an entry whose design or figures have been replaced.
+[reports/](reports) has the raw output of the runs on separate machines. Where an entry names a tester, a reviewer or an author, that was a
+language model, and not a person.
 
-## Where to start
+## The key decisions
 
-Read the [architecture](../docs/architecture.md) first. These entries then give the reasons for the main parts of the design:
+Read the [architecture](../docs/architecture.md) first. These entries give the reasons for it.
 
-1. [log-forks](log-forks.md) and [log-start-gate](log-start-gate.md): why Raft alone does not keep the feed safe.
-2. [routing-summaries-or-broadcast](routing-summaries-or-broadcast.md) and [routing-pool](routing-pool.md): why there are routers, and how they share the work.
-3. [engine-index](engine-index.md) and [engine-how-many-spares](engine-how-many-spares.md): how posts are matched, and what happens when one leaves.
-4. [delivery-cuts-and-credit](delivery-cuts-and-credit.md): how one stream stays in order across many groups.
-5. [placement-machines](placement-machines.md) and [placement-surges](placement-surges.md): how the load is spread.
-6. [bench-method](bench-method.md) and [promises-checked](promises-checked.md): how the figures and the promises were checked.
+| Question | Answer | Entries |
+|---|---|---|
+| Is Raft enough to keep the feed safe? | No. A majority must also agree on a checksum, and a log node that starts asks the others what its disk may have forgotten | [log-forks](log-forks.md), [log-start-gate](log-start-gate.md) |
+| Where is the feed kept? | In files of its own beside Raft's log, so that filling, catching up and repairing are one operation | [log-storage](log-storage.md) |
+| How does a client learn that history was lost? | Each position comes with a random name for its history | [runs-of-the-log](runs-of-the-log.md) |
+| How is a late write kept from undoing a newer one? | Each write says when it was first sent, and a job fences its earlier writers | [undated-tries](undated-tries.md), [fencing](fencing.md) |
+| Why not send every post to every matcher? | Routing by summaries is cheaper from 20 to 40 groups on. Routers share that work as a pool | [routing-summaries-or-broadcast](routing-summaries-or-broadcast.md), [routing-pool](routing-pool.md), [routing-sets](routing-sets.md) |
+| How are a post's subscriptions found? | By an index of two levels that overlaps its cache misses | [engine-index](engine-index.md), [engine-against-rivals](engine-against-rivals.md) |
+| What takes the place of a post that leaves? | One of a few spares, and then a post from the store | [engine-how-many-spares](engine-how-many-spares.md), [refill-pacing](refill-pacing.md) |
+| Why is the store no plain Lucene index? | Every byte must be checked, and recovery must run in the simulation | [store-segments](store-segments.md), [postings-with-places](postings-with-places.md) |
+| What if every copy of a group is lost? | It is rebuilt from the store | [rebuilding-from-the-store](rebuilding-from-the-store.md) |
+| Must every result be kept up to date? | No. Those that nobody watches sleep | [sleeping-subscriptions](sleeping-subscriptions.md) |
+| Where are alerts found and kept? | Store nodes find them in the feed, and none is kept | [alerts-in-the-store](alerts-in-the-store.md) |
+| How does one stream stay in order across many groups? | Results are compared at the ends of ticks, and gateways ask for what they can take | [delivery-cuts-and-credit](delivery-cuts-and-credit.md) |
+| Who waits in an overload? | The callers whose writes cost most, and new subscriptions | [fair-shares](fair-shares.md), [door-windows](door-windows.md) |
+| How is the load spread? | Groups are split, mostly by area, and moved until machines are level. A surge is spread as it arrives | [placement-splits](placement-splits.md), [placement-machines](placement-machines.md), [placement-surges](placement-surges.md) |
+| What does a keyword find? | Whole words, in the spellings that sellers type. Plurals are more spellings, and not stems | [words-definition](words-definition.md), [words-plurals](words-plurals.md) |
+| How is a cluster upgraded while it serves? | The plan has one format level, which the operator raises | [upgrades-in-turn](upgrades-in-turn.md) |
+| How does it run as one process? | With the same nodes, and a log that needs no Raft | [single-server](single-server.md) |
+| Why believe the figures and the promises? | The load generator checks its answers, and clients' records are checked under faults | [bench-method](bench-method.md), [promises-checked](promises-checked.md) |
+| What limits its speed? | Measured phase by phase, beside what the hardware could do | [where-the-time-goes](where-the-time-goes.md) |
 
 The rest is by subject: [the whole system](#the-whole-system),
 [the log's safety](#the-log-safety),
@@ -24,6 +42,7 @@ The rest is by subject: [the whole system](#the-whole-system),
 [the engine](#the-engine),
 [the matcher](#the-matcher),
 [the store](#the-store),
+[alerts and fuller searches](#alerts-and-fuller-searches),
 [delivery](#delivery),
 [the gateway](#the-gateway),
 [words and posts](#words-and-posts),
@@ -42,10 +61,10 @@ The rest is by subject: [the whole system](#the-whole-system),
 - [caveats-reread](caveats-reread.md): Every limit in the manual, checked for whether it could lose data or mislead.
 - [beyond-the-fault-model](beyond-the-fault-model.md): Why lost disks can cost old subscriptions, and the knowledge that an id had ended.
 - [format-level-3](format-level-3.md): Tagged fields for a subscribe, and the attributes of a replaced post in its remove.
-- [alerts-in-the-store](alerts-in-the-store.md): Why store nodes find alerts, and none is stored; and searches with no keyword.
-- [forward](forward.md): How alerts reach a webhook: the saved place, message ids, gaps, and requests side by side.
 - [review-findings](review-findings.md): Six faults found by reading the safety-critical code.
 - [layout](layout.md): The matcher's packages, unique class names, and one directory of copies for watches and changes.
+- [single-server](single-server.md): Every role in one process: a log with no Raft, sockets in the folder, and what an idle JVM costs.
+- [manual](manual.md): Four short guides, pages for tasks, and a reference; how many words each took, and how it was checked.
 
 ## The log: safety
 
@@ -87,6 +106,7 @@ The rest is by subject: [the whole system](#the-whole-system),
 - [log-cluster-id](log-cluster-id.md): Detecting a disk from another cluster.
 - [cluster-names-on-links](cluster-names-on-links.md): A cluster's name on every link.
 - [upgrade-from-first-release](upgrade-from-first-release.md): Exact tests in place of guesses at what 0.1.0 left.
+- [upgrade-module](upgrade-module.md): Which readers of older releases have a module of their own, and why the others stay.
 
 ## Routing
 
@@ -108,6 +128,8 @@ The rest is by subject: [the whole system](#the-whole-system),
 - [routing-narrowing](routing-narrowing.md): Whether routers or matchers narrow a new subscription's boxes. **Superseded** by [routing-pool](routing-pool.md).
 - [routing-lagging-routes](routing-lagging-routes.md): Five reasons why copies did not catch up behind dedicated routers. **Superseded** by [routing-pool](routing-pool.md).
 - [router-loss](router-loss.md): Failing over from a dedicated router. **Superseded** by [routing-pool](routing-pool.md).
+- [routing-sets](routing-sets.md): Boxes go out by a measured lead; fewer wake-ups gained little; sets of routers, and what the simulator says of them.
+- [routing-newcomers](routing-newcomers.md): Routers follow newcomers on the ticks that they see, and wide circles go as discs. A nursery was not built.
 
 ## The engine
 
@@ -126,6 +148,7 @@ The rest is by subject: [the whole system](#the-whole-system),
 - [matcher-floor](matcher-floor.md): A matcher's cost against its roofline. **Partly superseded** by [matcher-cold-blocks](matcher-cold-blocks.md), for the engine's floor.
 - [matcher-cold-blocks](matcher-cold-blocks.md): Where a full matcher's engine waits for memory, and work that was repeated for each copy.
 - [matcher-among-sleepers](matcher-among-sleepers.md): Bodies read on the loop, what else a mostly sleeping matcher pays for, and the options of compiler and collector.
+- [matcher-surge](matcher-surge.md): What matchers and their compilers spend in a surge, a second lane for each, and what did not help.
 - [matcher-copies](matcher-copies.md): How a matcher gets copies and lets go of them without losing the last one.
 - [matcher-body-store](matcher-body-store.md): Storing post bodies and taking checkpoints off the loop.
 - [matcher-crew](matcher-crew.md): A heavy step's engines run on up to three threads.
@@ -137,6 +160,8 @@ The rest is by subject: [the whole system](#the-whole-system),
 - [restart-and-checkpoints](restart-and-checkpoints.md): What checkpoints cost, why they are not paced by work, and where a restart's time goes.
 - [lost-groups](lost-groups.md): Rebuilding, refusing and giving up groups whose copies are all gone.
 - [missing-bodies](missing-bodies.md): A body that cannot be read is looked for, and costs no copy.
+- [sleeping-subscriptions](sleeping-subscriptions.md): Unwatched results are not kept up; how copies agree on who is watched; newcomers.
+- [reading-sleepers](reading-sleepers.md): A matcher reads a sleeper from the store's past, and asks how far to wake one.
 
 ## The store
 
@@ -163,6 +188,18 @@ The rest is by subject: [the whole system](#the-whole-system),
 - [a-store-with-a-past](a-store-with-a-past.md): A store with a past.
 - [limits-with-a-store](limits-with-a-store.md): Four limits of the fault model, checked against the store.
 
+## Alerts and fuller searches
+
+- [alerts-in-the-store](alerts-in-the-store.md): Why store nodes find alerts, and none is stored; and searches with no keyword.
+- [forward](forward.md): How alerts reach a webhook: the saved place, message ids, gaps, and requests side by side.
+- [areas-and-lists](areas-and-lists.md): An area is a condition of the filter, tested by JTS; what lists broke; the cost of the worst area.
+- [a-day-of-feed](a-day-of-feed.md): What thousands of files cost a log node's start.
+- [alert-output](alert-output.md): How searches that match everything are kept from delaying everyone's alerts.
+- [expiring-searches](expiring-searches.md): The sweep ends a search; how streams learn why; a passed time that may be a retry.
+- [changing-a-search](changing-a-search.md): How the log knows that an edit came too late; moved pins, pauses and distances.
+- [alert-speed](alert-speed.md): What made alerts and forward faster, and what is left.
+- [explain-and-shared-tokens](explain-and-shared-tokens.md): Why a token holds its ids, and how explain finds one position.
+
 ## Delivery
 
 - [delivery-cuts-and-credit](delivery-cuts-and-credit.md): Today's design of streams: cuts, credit, and one request for every case. **Partly superseded** by [delivery-trunks](delivery-trunks.md), for who owns the links.
@@ -183,6 +220,8 @@ The rest is by subject: [the whole system](#the-whole-system),
 
 ## The gateway
 
+- [every-wait](every-wait.md): Each wait of a change, a read and a late watch, timed, and how the door shut itself without keys.
+- [slow-gateway](slow-gateway.md): How writers, streams and load balancers leave a gateway that is short of CPU.
 - [gateway-market](gateway-market.md): A gateway's floor in the market, what was trimmed, and the parts of a write's wait.
 - [gateway-floor](gateway-floor.md): A gateway's cost against its roofline, and native transports.
 - [gateway-parsing-and-rendering](gateway-parsing-and-rendering.md): What a line and an event cost.
@@ -212,6 +251,7 @@ The rest is by subject: [the whole system](#the-whole-system),
 - [words-plurals](words-plurals.md): Singulars and plurals are spellings of the keyword, by tables that beat the stemmers.
 - [words-joints](words-joints.md): A post stores its joints once, and the lookup walks them.
 - [long-posts](long-posts.md): Three slow paths that real listings took.
+- [rewording-posts](rewording-posts.md): A running store replaces old posts by versions with today's words, which count from the old position.
 
 ## Placement
 
@@ -224,9 +264,7 @@ The rest is by subject: [the whole system](#the-whole-system),
 - [placement-annex](placement-annex.md): Sorting past surges by location again.
 - [placement-watches](placement-watches.md): Sorting a surge only if that pays, at the pace of its watches, and an allowance for each surge.
 - [placement-core-share](placement-core-share.md): Shares by the part of a core that each loop gets, and lag measured against the median.
-- [market-at-full-size](market-at-full-size.md): What a cluster with a store did with 100 million live posts.
-- [figures-before-0.4](figures-before-0.4.md): Thirty matchers, 240,000 posts a second, all changes and single stages, on earlier builds.
-- [300-matchers-0.4](300-matchers-0.4.md): What 0.4.0 did on 300 real matchers.
+- [full-matchers](full-matchers.md): Why nearly full matchers passed groups round, and the room that a receiver counts with.
 - [placement-many-matchers](placement-many-matchers.md): Why 300 matchers had unequal work, and part of why their fan-out was high.
 - [placement-hosts](placement-hosts.md): Keeping a group's copies on different hosts.
 - [zones](zones.md): Zones and hosts as one notion, and what the loss of a zone costs.
@@ -238,6 +276,8 @@ The rest is by subject: [the whole system](#the-whole-system),
 - [class-archive](class-archive.md): Quicker starts from an archive of classes.
 - [cold-cluster](cold-cluster.md): Why a new cluster is late, and why it has no AOT cache.
 - [cold-vector-code](cold-vector-code.md): Why vector code is warmed up before a node takes work.
+- [restart-by-processor-time](restart-by-processor-time.md): A restart of everything waits for no timer. Where its processor time goes, and why shorter replays and paced refusals left it at 33 s.
+- [warm-starts](warm-starts.md): The AOT cache and compiler options against a cold machine, a gateway that need not warm up, and rebuilding at once.
 
 ## Health and operating
 
@@ -269,6 +309,7 @@ The rest is by subject: [the whole system](#the-whole-system),
 - [import-plans-first](import-plans-first.md): A load plans first, and then acts.
 - [kafka-fencing](kafka-fencing.md): How the Kafka sink fences.
 - [load-reads-as-of-its-claim](load-reads-as-of-its-claim.md): A load reads posts as of its claim.
+- [python-client](python-client.md): Writes that wait, streams as iterators, and how a PostgreSQL table is followed.
 
 ## Testing
 
@@ -285,6 +326,7 @@ The rest is by subject: [the whole system](#the-whole-system),
 - [progress-after-a-post-came-and-went](progress-after-a-post-came-and-went.md): A checker still assumed that a result never returns.
 - [changes-test-missed-merges](changes-test-missed-merges.md): A test waited for a merge that had left the list of events.
 - [late-feed-guard](late-feed-guard.md): A test that demanded lateness at one instant.
+- [upgrade-test-and-old-changes](upgrade-test-and-old-changes.md): The upgrade from 0.4.0 failed one check, for a bug of that release.
 
 ## Measuring
 
@@ -310,6 +352,14 @@ The rest is by subject: [the whole system](#the-whole-system),
 - [cost-of-fill-and-restart-fixes-0.5](cost-of-fill-and-restart-fixes-0.5.md): What the fixes cost, with those of fills and restarts.
 - [cost-of-the-last-fixes-0.5](cost-of-the-last-fixes-0.5.md): What all the fixes of 0.5.0 cost, with the last ones.
 - [cost-of-later-fixes-0.5](cost-of-later-fixes-0.5.md): What the later fixes of 0.5.0 cost.
+- [market-with-sleep](market-with-sleep.md): The whole market with sleeping and the new postings: the door's wait halved, and the CPU hardly moved.
+- [one-machine-0.6](one-machine-0.6.md): 0.6.0 beside 0.5.0 on an idle machine: the market at its knee, faults and alerts.
+- [where-the-time-goes](where-the-time-goes.md): `market` at full size, phase by phase, beside what the hardware could do.
+- [market-in-full-again](market-in-full-again.md): the second run at full size, and a gateway and a log leader lost in it.
+- [300-matchers-0.6](300-matchers-0.6.md): Sets of routers, followed newcomers and counted work on 300 real matchers.
+- [market-at-full-size](market-at-full-size.md): What a cluster with a store did with 100 million live posts.
+- [figures-before-0.4](figures-before-0.4.md): Thirty matchers, 240,000 posts a second, all changes and single stages, on earlier builds.
+- [300-matchers-0.4](300-matchers-0.4.md): What 0.4.0 did on 300 real matchers.
 
 ## Bugs, one by one
 
@@ -332,9 +382,11 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-passing-eio-erases-log-disk](bug-passing-eio-erases-log-disk.md): A passing I/O error made a log node erase its sound disk.
 - [bug-replacement-restarted](bug-replacement-restarted.md): A log node that was restarted while it was being filled never joined.
 - [bug-returning-disk-answers-empty](bug-returning-disk-answers-empty.md): A log disk that came back whole answered as empty.
+- [bug-sender-spins](bug-sender-spins.md): A leader spun a core while a follower was away, and a restart in turn on three cores refused writes.
 - [bug-slow-disk-answers-as-empty](bug-slow-disk-answers-as-empty.md): A whole but slow log disk answered as empty, and writes were lost.
 - [bug-two-damaged-peer-files](bug-two-damaged-peer-files.md): Rot in `raft.peer` on two log nodes kept the log down.
 - [bug-two-logs-one-host](bug-two-logs-one-host.md): A cluster was healthy while one host could lose acknowledged writes.
+- [bug-voter-closes-itself](bug-voter-closes-itself.md): A joining log node closed itself just after it had voted.
 - [bug-window-changed-at-upgrade](bug-window-changed-at-upgrade.md): A retry window that changed with the upgrade from 0.1.0 forked the feed. **Superseded** by [upgrade-from-first-release](upgrade-from-first-release.md).
 
 ### Log nodes: damaged and full disks
@@ -492,6 +544,7 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-router-room](bug-router-room.md): The routers' room was lost with them, and blamed on the matchers.
 - [bug-slow-readers](bug-slow-readers.md): Slow readers of large results killed the gateway.
 - [bug-sorted-batch-kills-matchers](bug-sorted-batch-kills-matchers.md): One sorted batch ended the matchers while `/v1/changes` was open.
+- [bug-single-router-room](bug-single-router-room.md): A small single server refused subscribes, and never said that it was ready.
 - [bug-tiny-router](bug-tiny-router.md): A router of 32 MiB was filled past what it could route beside.
 - [bug-unsubscribes-under-changes](bug-unsubscribes-under-changes.md): A bulk unsubscribe during a catch-up of `/v1/changes` ended both holders.
 - [bug-waiting-reads](bug-waiting-reads.md): Reads that were answered together killed the gateway.
@@ -520,7 +573,6 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-usage-error-repeats-token](bug-usage-error-repeats-token.md): A usage error repeated the token.
 - [bug-replaced-record-not-dead-lettered](bug-replaced-record-not-dead-lettered.md): A bad Kafka record that a later one replaced was not reported.
 - [bug-test-counts-class-loading](bug-test-counts-class-loading.md): A test of allocation counted the loading of classes.
-- [upgrade-test-and-old-changes](upgrade-test-and-old-changes.md): The upgrade from 0.4.0 failed one check, for a bug of that release.
 - [bug-just-expired-post-enters](bug-just-expired-post-enters.md): A post that had only just expired entered results.
 - [bug-repeat-is-moved-up](bug-repeat-is-moved-up.md): A repeated match came as `moved_up`.
 - [bug-paused-leader-steps-down](bug-paused-leader-steps-down.md): A leader on crowded cores steps down while another log node restarts.
@@ -594,7 +646,6 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-spellings-cut](bug-spellings-cut.md): Posts full of hyphens lost spellings, or were refused.
 - [bug-word-history](bug-word-history.md): One text changed how later Japanese was split.
 - [bug-old-spellings](bug-old-spellings.md): Old subscriptions and posts kept their release's spellings.
-- [rewording-posts](rewording-posts.md): A running store replaces old posts by versions with today's words, which count from the old position.
 - [bug-one-double-two-numbers](bug-one-double-two-numbers.md): Two spellings of one double were unequal.
 - [bug-signs-after-a-hyphen](bug-signs-after-a-hyphen.md): `visualc++` missed "Visual-C++".
 - [bug-upgrade-changes-long-numbers](bug-upgrade-changes-long-numbers.md): During an upgrade, two copies gave different results for a filter on a long number.
@@ -706,7 +757,7 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-revoked-token-finishes-request](bug-revoked-token-finishes-request.md): A revoked token finished the requests that it had opened.
 - [bug-unreadable-tokens-stay](bug-unreadable-tokens-stay.md): A token that was removed from an unreadable file kept its access.
 
-### Alerts and running nodes
+### Monitoring and running nodes
 
 - [bug-alert-false-lag](bug-alert-false-lag.md): `NearwatchNodeLagging` stayed on for a matcher that had caught up.
 - [bug-alert-short-disk](bug-alert-short-disk.md): `NearwatchDiskFailing` never fired for a log node below its reserve.
@@ -735,22 +786,5 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-stalled-twin-starts](bug-stalled-twin-starts.md): A second process under one name started, since it had stalled.
 - [bug-upgraded-log-node-forks](bug-upgraded-log-node-forks.md): Every upgrade from 0.4.0 forked a log node.
 - [bug-drop-takes-sound-keys](bug-drop-takes-sound-keys.md): Dropping damaged retry keys dropped sound ones too.
-- [areas-and-lists](areas-and-lists.md): An area is a condition of the filter, tested by JTS; what lists broke; the cost of the worst area.
 - [bug-alerts-gone-on-one-log-node](bug-alerts-gone-on-one-log-node.md): A reader of alerts got 410 for feed that two log nodes still had.
-- [a-day-of-feed](a-day-of-feed.md): What thousands of files cost a log node's start.
-- [alert-output](alert-output.md): How searches that match everything are kept from delaying everyone's alerts.
-- [expiring-searches](expiring-searches.md): The sweep ends a search; how streams learn why; a passed time that may be a retry.
-- [changing-a-search](changing-a-search.md): How the log knows that an edit came too late; moved pins, pauses and distances.
-- [sleeping-subscriptions](sleeping-subscriptions.md): Unwatched results are not kept up; how copies agree on who is watched; newcomers.
-- [reading-sleepers](reading-sleepers.md): A matcher reads a sleeper from the store's past, and asks how far to wake one.
-- [alert-speed](alert-speed.md): What made alerts and forward faster, and what is left.
-- [warm-starts](warm-starts.md): The AOT cache and compiler options against a cold machine, a gateway that need not warm up, and rebuilding at once.
-- [explain-and-shared-tokens](explain-and-shared-tokens.md): Why a token holds its ids, and how explain finds one position.
-- [routing-sets](routing-sets.md): Boxes go out by a measured lead; fewer wake-ups gained little; sets of routers, and what the simulator says of them.
-- [routing-newcomers](routing-newcomers.md): Routers follow newcomers on the ticks that they see, and wide circles go as discs. A nursery was not built.
-- [market-with-sleep](market-with-sleep.md): The whole market with sleeping and the new postings: the door's wait halved, and the CPU hardly moved.
 - [bug-alert-reader-chases-trimming](bug-alert-reader-chases-trimming.md): The `oldest` of a 410 was trimmed before it was told.
-- [where-the-time-goes](where-the-time-goes.md): `market` at full size, phase by phase, beside what the hardware could do.
-- [single-server](single-server.md): Every role in one process: a log with no Raft, sockets in the folder, and what an idle JVM costs.
-- [python-client](python-client.md): Writes that wait, streams as iterators, and how a PostgreSQL table is followed.
-- [300-matchers-0.6](300-matchers-0.6.md): Sets of routers, followed newcomers and counted work on 300 real matchers.

@@ -6,7 +6,7 @@
 
 **Cause.** Ratis dials them itself. Each follower already knocked at the others' ports to keep its channels warm, and threw the answers away.
 
-**Fix.** `Knocks` counts the knocks that no `PortGuard` has turned away. After three, the node reports the other, unless that is silent on its own port too. After six it replaces the channels, since gRPC would wait ever longer before it tried a mended way.
+**Fix.** `UnreachedPeers` counts the knocks that no `PortGuard` has turned away. After three, the node reports the other, unless that is silent on its own port too. After six it replaces the channels, since gRPC would wait ever longer before it tried a mended way.
 The channel's state was the first idea, but it stays `READY` behind a firewall that drops packets.
 
 **Test.** `CutFollowersTest` was expected to fail, and passes.

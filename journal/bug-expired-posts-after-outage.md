@@ -21,6 +21,8 @@
 
 **Fix.** `OverdueMatches` knows when the matcher passed each position, and so when a match entered. If that was over 2 s after its `expires_at`, no stream gets the result. Going by the present time would starve a slow reader of changes,
 whose rounds are always old. A matcher follows no roster, so it fetches the hosts' time when it first suspects a post, and a fast clock costs one wait of 1.2 s (`CheckedClock`). A store node goes by its own clock until it knows better.
+The matcher kept that answer for 30 s. In one seed of `RevisionsTest`, two hosts' clocks went back 9 s just after it, so the store stopped sweeping while matchers held results for the sweep. It now asks again after 1, 4 and 16 s, and then every 30.
+A wrong wait so lasts at most about three times as long as the suspicion before it. To ask all the time would have 300 matchers fetch a large roster twice a second after every outage.
 
 **Tests.** In `ExpiredPostsTest`: `noStreamGainsASpareThatExpiredInAnOutageOfTheStore`, `soItDoesFromAStoreNodeThatHasJustStarted` and `aMatchersFastClockDelaysNoLiveSpareForLong`. Each fails without its part of the fix. The case on real processes now gains none.
 

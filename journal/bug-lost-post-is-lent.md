@@ -47,7 +47,7 @@ The price is a needless stop, when a matcher hears a new leader's ticks but not 
 | A fetched copy that has taken no step | The newest tick did not cover it (2 of 3 seeds) | Its snapshot is a tip. One that the log has trimmed is refused if it lies past its source's run |
 | A router from before the rollback feeds a matcher that knows the new run | The matcher went on | It stops |
 
-The mistake was to let the newest tick speak for a folder. A checksum speaks only for the stretch of feed that led to it, and a matcher has one for each copy, fetch and rebuild, and one from its start. `Tips` keeps the end of each until the log
+The mistake was to let the newest tick speak for a folder. A checksum speaks only for the stretch of feed that led to it, and a matcher has one for each copy, fetch and rebuild, and one from its start. `StretchEnds` keeps the end of each until the log
 has passed it. One that crosses into another run is put to the log, whether or not that run is news.
 Until the answer the folder lends under the old run, and its file says so. Without that, a matcher that was cut off just after such ticks kept them for good. Its test shows that it did not stop; the loan of a lost post follows only by reading.
 

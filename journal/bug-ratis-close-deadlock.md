@@ -8,7 +8,7 @@ waits for the same lock, and ignores the interrupt. Our own stop then waited beh
 
 **Fix.** `RatisRun` takes the evictor's thread away from Ratis when the server starts, so closing the log joins nothing, and interrupts it once the server has closed.
 
-Ratis's close has more waits without a limit: for the leader's state, the applier and three executors. So `Overrun` times every step between two runs. After 5 s the node reports it. After 30 s of a stop,
+Ratis's close has more waits without a limit: for the leader's state, the applier and three executors. So `RestartDeadline` times every step between two runs. After 5 s the node reports it. After 30 s of a stop,
 or 15 minutes of any other step, it exits with 70. Only time on a disk that passes the probe counts, since a new process would hang on the same disk.
 
 | Other option | Why not |
@@ -18,6 +18,6 @@ or 15 minutes of any other step, it exits with 70. Only time on a disk that pass
 | One limit for all steps | A start reads the whole Raft log. A limit that suits a stop could end every start on a slow disk |
 
 **Tests.** `StuckRatisTest.aNodeResumesWhoseLogClosedJustAsASegmentBegan` closes the log while the evictor is queued at the lock, so it needs no luck.
-`aNodeWhoseServerNeverStopsSaysSoAndThenEnds` and `OverrunTest` cover the limits.
+`aNodeWhoseServerNeverStopsSaysSoAndThenEnds` and `RestartDeadlineTest` cover the limits.
 
 **Cost.** Two more private fields of Ratis are reached. A change in either fails every start, and so every test.

@@ -89,3 +89,20 @@ I had feared that fetches, backups and spares must heed the blanks. They need no
 **Still not covered:** a segment that has lost both its last line and the end of its rows. Its records cannot be told apart, and most of them are sound, live and nowhere else, so it is left as it is.
 
 The tests found one more gap. A small segment's table of positions lies in the block of its last line, and its rows were believed only if some entry of that table confirmed them.
+
+### What cannot be decided
+
+Two cases are left: the checkpoint is lost on every node, or a segment has lost both its last line and its rows. Three kinds of removed record then stay.
+
+| what stays | why |
+|---|---|
+| The shard's posts that were removed before the log's oldest position | **No design can erase them.** Take two feeds that differ only in the withdrawal of one post, which the log has trimmed and no rewrite has met. Their segments are the same bytes, and only the lost bits part them. To erase the post in one is to destroy a live one in the other |
+| The shard's records that were removed since | No post joins them: a withdrawal needs a lookup and a sweep needs a live copy, so neither is stored while the shard is down. Unsubscribes are. They could be erased, but not by any code that exists: the salts of the checksums, the lengths and the list of segments were all in the checkpoint |
+| All shards' removed posts, in the log | That feed is the only copy of the shard's newer records, and the only way by which an old folder can bring the shard back. So to trim it costs live records |
+
+| option | verdict |
+|---|---|
+| Delete the segments, since no node can open them | They are the last copy of live records |
+| Set them aside, and go on from the log's oldest position with all before it in doubt | It frees the log. But an old folder then mends only if the copy lists every later removal and a mend takes an earlier checkpoint's word, with no checksum or trail to tie the two histories together. Not built: a mistake there gives a wrong result, and the first row stays |
+| That, and search for each salt, so as to rewrite the segments without the later removals | A checksum shows 32 bits of a salt's hash, so it is a search of 2^32 for each segment. The same verdict |
+| **Piece a checkpoint together from two damaged halves** | Chosen (`TwinFrames`). Two bad sectors could lose it, and now they must hit the same bytes of both halves, or be three. It only makes the case rarer |

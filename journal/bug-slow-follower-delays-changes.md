@@ -8,7 +8,7 @@ The proof of freshness covered watches and reads alone.
 **Fix.** The gateway's barriers say where the feed ended 400 ms ago. A log node whose word is short of that is left for the next, so at worst the gateway ends at the leader.
 And each stream of changes now counts in the proof, by its last `progress`.
 
-A reader must not be able to make the cluster unhealthy. So `Excuses` leaves out `every_ms`, the time for which the reader's window is full, and the catching up after that or from an old `after`.
+A reader must not be able to make the cluster unhealthy. So `ReaderLag` leaves out `every_ms`, the time for which the reader's window is full, and the catching up after that or from an old `after`.
 Catching up is excused only while pages come, and ends with the first round that reads no file. A stream that never gets that far is never counted.
 
 | not built | why |

@@ -52,7 +52,7 @@ and lies within the smaller. That one fact gives:
 | named tuning constants | 77 | 49 |
 | the largest cycle of classes | 20 | the six that find a copy; streams use them one way |
 
-Gone: `Turnstile`, `Lobby`, `Place`, `Places`, `Pressure`, `Pace`, `Pump`, `Batcher`, `Backlog`, `Shedder`, `Starter`, `Window`, `Frontier` and `Arrears`.
+Gone: `Turnstile`, `Lobby`, `Place`, `Places`, `Pressure`, `Pace`, `Pump`, `Batcher`, `Backlog`, `Shedder`, `Starter`, `Window`, `Frontier` and `LateFills`.
 The rules for choosing a copy stayed, and have half of the remaining constants.
 
 ## What the tests found

@@ -71,7 +71,7 @@ within a second of the end. The routers' bytes are the likely limit: the 16 sent
 
 ## All changes
 
-With `--followers 48 --away-seconds 60`, 48 consumers followed [all changes](../docs/changes.md) of the 40 million on thirty matchers, at 60,000 posts a second. Up to 250,000 were watched as well. The gate passed. This run is of commit 6a9ad2a.
+With `--followers 48 --away-seconds 60`, 48 consumers followed [all changes](../docs/reference/changes.md) of the 40 million on thirty matchers, at 60,000 posts a second. Up to 250,000 were watched as well. The gate passed. This run is of commit 6a9ad2a.
 
 | | |
 |---|--:|

@@ -99,7 +99,7 @@ So the loops were full, and a third of that was the run queue. The 14 compilers 
 Half of the matchers had no crew, and did the same: a lane is one engine, and cannot be shared out. The collector had 1 to 4%, and code that was not yet optimised 0.6 cores.
 
 A crowd in the rehearsal at a start took that to over a second, and still left `Pull.walk` uncompiled, so it was not kept. With a store, pulling gains nothing in the lanes, and takes 40% of the engine's time in a real surge.
-Leaving it out there is the next thing to try, beside a burst and a mass withdrawal, whose long ticks it is for. That was not run.
+Leaving it out there is the next thing to try, beside a burst and a mass withdrawal, whose long ticks it is for. It was [done later](matcher-surge.md#pulling-waits-for-a-burst).
 
 ## What stands in the way
 

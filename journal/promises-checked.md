@@ -1,6 +1,6 @@
 # The promises, checked from outside
 
-The promises were listed afresh from the [guarantees](../docs/guarantees.md) and the [API](../docs/api.md), and held against what clients sent
+The promises were listed afresh from the [guarantees](../docs/reference/guarantees.md) and the [API](../docs/api.md), and held against what clients sent
 and got while separate machines failed under load. This was done twice: for commit `598e236`, and [earlier](#the-earlier-check) for `f7faee0`.
 No run gave a wrong result, lost an acknowledged write or let a position go back.
 

@@ -40,7 +40,13 @@ To keep a block's size through a sleep would need no compaction, but every awake
 The last run logged each resumed watch, and all 12 had one cause. The watch had been told "the same", so its gateway had no order to compare with. A later sleep came under it, since a keep was late, and the recall was made only once for a watch.
 Now each wait is dated until a result has been sent. A recall that fails while the store is down or busy is also made again, if the watch has just waited for that store anyway.
 
-One run with faults afterwards had 1 repeated match in 6,799 deltas, 6 s after its resume. It was not traced. A recall that has failed, or that is dropped for an overdue match, is not made again, and either could explain it.
+One run with faults afterwards had 1 repeated match in 6,799 deltas, 6 s after its resume. It was not traced, so which cause it had is not known. A reading of the code gave three, and the simulation showed each, with 3 matches sent for 1 (`FirstDeltasTest`).
+
+| cause | now |
+|---|---|
+| The result slept while its first version still lay at the gateway. The second had every body, and overwrote it | The gateway leaves out what the unsent version said that the reader holds |
+| The dated result needed a body that was out of reach, so its recall was dropped, and never made again | It is made again |
+| The store node that was asked had restarted, and its past begins at its checkpoint | Open. To ask the other copies would triple the questions of every old resume, and fails after a restart in turn. To save the dates would add megabytes to each checkpoint, for a table on which reads depend |
 
 | Further option | Verdict |
 |---|---|
@@ -49,6 +55,20 @@ One run with faults afterwards had 1 repeated match in 6,799 deltas, 6 s after i
 | That, and write into the feed what each read of a sleeper has shown | Exact for every result that the cluster has shown. It costs most such reads a write and the log's leader, and was not built |
 
 **So a sleep that is longer than the store's memory repeats, and must.** Take two feeds that differ only in a near post that came and went during the sleep. Once that is erased, no node can tell them apart.
-With one, a reader may have read that post and must be sent the result, so with the other it is sent too. Only a trace of the read, or a reader that says what it holds, can part them. At the default of ten minutes, that is every resume which finds a sleeper.
+With one, a reader may have read that post and must be sent the result, so with the other it is sent too. Only a trace of the read, or a reader that says what it holds, can part them.
 
-**Tests.** `SleepingIT`, `SleepTest`, `SleepingResumesTest`, and `RoundTest.aSleeperIsWokenOnlyAsFar…`.
+What 0.5.0's manual promised is that a resume "sends only what has changed, or has been rebuilt", to a reader who holds each result as of `known_at` "or later". It is those last words that rule out a digest and a date kept with the sleeper: the reader may have read it meanwhile.
+A digest also cannot say which matches of a changed result have stayed, as a first delta must.
+
+**So the memory was made longer where that is cheap.** With a minute of it and ten awake, every resume that found a sleeper repeated. A shard now forgets its removes only once they are a 32nd of its live records, or a sixteenth of `erase_seconds` old, and six hours at most.
+
+| by that rule, not measured | the past reaches back |
+|---|---|
+| `market`, where a post lives for under half an hour | 1 to 2 minutes, as before |
+| Listings that live for a day | 45 to 90 minutes |
+| For over eight days | 6 to 12 hours |
+
+It costs up to a tenth more records in the files and the index. The table of dates keeps its bound of 750,000 for each shard. Erasure's budget already allowed two such steps, which a short `erase_seconds` has always taken (`FewRemovedTest`).
+The simulation still excuses a repeat after a sleep, since its store nodes restart and forget at random.
+
+**Tests.** `SleepingIT`, `SleepTest`, `SleepingResumesTest`, `FirstDeltasTest`, and `RoundTest.aSleeperIsWokenOnlyAsFar…`.

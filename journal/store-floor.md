@@ -61,7 +61,56 @@ I expected a third off a question, and got a seventh: 344 µs became 293 in `Que
 The copies from the mapped files had been a third of the profile, but these cores are slow at everything else too.
 
 **From a cold disk** the same waves gain more. While a quarter of the fetches are slow, the pages are first asked for with `madvise`. With `QuestionBench`'s files dropped from the cache, the first 300 questions were each blocked
-for 7.9 and 6.9 ms before, and for 2.5 and 2.6 after. They slept 44 times, not 132. At full size the files did not fit into memory, and a mass wake made 64,000 such faults a second.
+for 7.9 and 6.9 ms before, and for 2.5 and 2.6 after. They slept 44 times, not 132. At full size a mass wake made 64,000 such faults a second.
+
+## Why the full size was cold
+
+**I guessed at read-around, and then at want of memory, and both were wrong.** One node's counters from that run show 4 KiB read for each fault, and no time lost to memory pressure at any point.
+Its faults fell from 20,000 a second to 1,700 during the wake, and came to 5 GB, so each page was read about once. From 600 s after its start, with under half of its final files, even the slow scan read from the disk.
+Those virtual machines drop cached pages that lie idle for minutes, and no question had been asked during the load. In a later run, a node with 4.5 GB of files had 1.6 GB cached and 12 GB free. To read 2 MiB at each fault would warm such a node sooner, but costs a store that is larger than its memory 500 times the reads.
+
+Nor did both copies ask for a wake: a million wakes took 1,000,478 widens. They took two questions each, at 2.2 ms, and the second has since become nearly free.
+
+## Huge pages
+
+Segments were appended 254 KiB at a time. In aligned pieces of 2 MiB, Linux 7.3 caches them on ext4 in folios of that size, and maps each with one entry: 1.83 of the 1.87 GB that `QuestionBench` had touched.
+
+| `QuestionBench`, 8 million posts, µs, one run each side by side | before | after |
+|---|--:|--:|
+| Anywhere | 423 | 396 |
+| Anywhere, with the shards apart | 520 | 494 |
+| One of a crowd | 95 | 88 |
+
+So it gains about 6%, which is within this machine's noise. A new segment also takes a fault for each 2 MiB and not for each 64 KiB, which that benchmark does not count. A page that has been dropped comes back small.
+The profile stays flat: waiting for memory is 11%, copying and checking blocks 12%, ranking leaves and boxes 14%, the heaps of leads 10%, and the tails 8%.
+In the 16 s before the surge of a one-machine `market`, questions took 12.5 CPU seconds in two runs before, and 11.5 in one after, of which the wait for memory fell from 2.6 and 3.0 to 1.8.
+
+## Tuning a question gains 5%
+
+A question of that benchmark follows 56 lists, opens 113 nodes and 103 leaves, reads 528 blocks and judges 20 posts. Three changes were timed in one process, taking turns every 100 questions, since separate runs on the busy machine differed twofold.
+
+| µs, in three rounds after the first | | | |
+|---|--:|--:|--:|
+| As it is | 395 | 404 | 413 |
+| Leads round the pin itself bypass the heaps | 387 | 393 | 392 |
+| That, two blocks in one read, and a filter before the table of neighbourhoods | 378 | 382 | 388 |
+| Those, and postings ranked in integers | 385 | 394 | 400 |
+
+I had expected a seventh. They were taken back, and are in the commit "store: tune the leads, block reads and ranking of a question". Only fewer lists would gain much.
+
+## Syncs beside a log
+
+On one machine, the log's slowest syncs came in the seconds of the store's merges. A model had four writers of 100 MB files, at 350 MB/s together, beside one that syncs 100 KB every 10 ms. These are that one's waits in ms, in three runs of 4 s on a busy disk.
+
+| the writers sync after | p90 | p99 |
+|---|--:|--:|
+| There are none | 3; 16; 6 | 16; 27; 16 |
+| 8 MiB, as it was | 26; 21; 22 | 36; 32; 31 |
+| **2 MiB** | 8; 16; 6 | 16; 26; 11 |
+| 8 MiB, and delete each file | 26; 30; 23 | 65; 97; 42 |
+| 2 MiB, and delete each file | 13; 10; 3 | 41; 57; 35 |
+
+Deletes remain, on a disk that is mounted with `discard`. To cut a file down in steps is unsafe, since a kept folder may have a link to it.
 
 ## A wake asked twice
 
@@ -71,7 +120,9 @@ A new watcher's first result by a recall spends the saved question again, except
 ## A heap of withdrawals
 
 A gateway let large batches go at 80,000 edits a second, so two need 1.25 s for 200,000, and the aim is 1 s for the last result. That pace is from before withdrawals [had a price](bug-withdrawals-unpriced.md), and before unwatched results slept.
-It is now 200,000. **That has not been timed**, nor has `catalogue` as a whole. If others' results suffer, `Editor.LOOKUPS_A_MILLISECOND` is the place.
+It is now 200,000. In one run of the one-machine `market` at ea878fb1, with `--surge 0 --dealer-posts 200000 --dealer-leaves-at 25` and seed 31, the last result showed after 2,294 ms, and bystanders' p99 was 1,290.
+So **both aims were missed**, of 1 s and 300 ms, and the gate failed on that one wait. No write was refused and no result was wrong. Other work ran on the machine at a lower priority, and the run had no profile, so it does not say what the results waited for.
+`Editor.LOOKUPS_A_MILLISECOND` sets the pace. `catalogue` has not been timed as a whole.
 
 ## What stands in the way
 

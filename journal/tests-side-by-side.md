@@ -55,3 +55,29 @@ that the log did not answer in 4 s, while its nodes logged stalls. A job that is
 - **Failsafe 3.6 ignores `-DskipTests`**, so the first build ran the fault tests before the package existed.
 - **`TableHeapTest` failed on one core.** There the JVM picks the serial collector, under which the heap seemed to shrink by 32 MB while a table grew. Tests now always run on G1, as nodes do.
 - **Expected failures hid a real one.** Once Node's `todo` marks were replaced by strict ones, their file failed: a mocked `clearTimeout` had left a timer of `fetch` running, which threw later.
+
+## 0.6.0: from 35 minutes to 29
+
+The run had grown to 174 jobs and 17,700 s of them, well packed into its ten lanes. So only less work could shorten it. A Maven for each job was not the waste: it takes under 3 s.
+
+| Change | What it did |
+|---|---|
+| [No spinning sender, fewer optimizing compilers, and the class archive](bug-sender-spins.md) | The nine longest fault tests took 149 to 232 s, and had taken 293 to 504 |
+| The four classes on the stored ports share a job | 599 s. Apart they had taken 1,402, much of it waiting for each other |
+| A JVM for each core where time is simulated | Less than I expected, since the seeds already ran on all cores. The host's share hid how much: those jobs took 3,515 s, and had taken 2,900 |
+| Order and packing by `build/test-seconds.txt` | It replaces a list of names in the script, and lets `--quick` leave out nine tenths of its time |
+
+The whole took 1,717 s against 2,073, and 504 minutes of processor time against 633. Each is one run, and they were not timed apart. The host withheld 6 of the 32 cores on average in the later one, and nobody looked in the earlier.
+
+Two jobs of that run failed:
+
+- **`FloodIT`,** while the host withheld 19 to 24 of the 32 cores for 70 s. Its ten nodes had under one core, the log went through 34 terms, and connections timed out. No test that forbids a refusal can pass then.
+  A failed job now says how long its cores were withheld. It is not run again, since that would also hide a real fault.
+- **`StuckRatisTest`,** whose own closing of a Raft log raced Ratis's for the folder's lock. It now unlocks first. Ratis catches the same failure in its own close, so a node cannot meet it.
+
+`FloodIT` then passed on three cores, in 131 s. The next whole run, of 6861acfb, passed all 144 jobs in 1,658 s, with 3 cores withheld on average.
+
+**On two cores** the tests of `--quick` passed in 577 s, without the build, and for four of those minutes a benchmark had priority there. `UpIT`, `MovedLogIT`, `ClassArchiveIT` and `SinglePowerCutIT` passed.
+No restart in turn has been seen to pass on two cores: one failed beside a benchmark, and two were stopped before their end.
+
+`StoredClusterIT` still takes over four minutes. Its releases share their ports, so to split it would gain nothing.

@@ -58,7 +58,7 @@ Their network runs through tunnels, with a round trip of 3 ms. Each machine's `/
 | Matchers | 9.8 | The engine is only 17%. Reviewing refills 12%, finding bodies on disk 9%, checkpoints 6% |
 | Gateways | 5.3 | Writing to streams 29%, two thirds of their events being `progress`. Parsing 15% |
 
-A wake is asked of the store by both copies, and a question cost 2.1 ms there, against 0.34 on a store that fits in memory.
+A wake took two questions, and a question cost 2.1 ms there, against 0.34 on a store that fits in memory.
 
 ## A machine lost in the surge
 

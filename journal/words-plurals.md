@@ -1,6 +1,6 @@
 # Singulars and plurals
 
-`bike` did not find "bikes". A search may now have a [`language`](../docs/words.md#singulars-and-plurals).
+`bike` did not find "bikes". A search may now have a [`language`](../docs/reference/words.md#singulars-and-plurals).
 
 ## Where the forms go
 

@@ -11,7 +11,8 @@
   <description>Checks the promises from outside, on real processes, through faults.</description>
 
   <properties>
-    <test.heap>1g</test.heap>
+    <!-- The clients share their cores with the cluster. Less inlining halves their compiler's work, as it does a node's. -->
+    <faults.jvm>-Xmx1g -XX:+UseG1GC -XX:InlineSmallCode=1000 -XX:FreqInlineSize=100</faults.jvm>
     <faults.package>${project.basedir}/../../target/nearwatch-${project.version}.tar.gz</faults.package>
   </properties>
 
@@ -91,6 +92,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
+          <argLine>${faults.jvm}</argLine>
           <systemPropertyVariables>
             <faults.package>${faults.package}</faults.package>
           </systemPropertyVariables>
@@ -100,7 +102,7 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>-Xmx${test.heap}</argLine>
+          <argLine>${faults.jvm}</argLine>
           <systemPropertyVariables>
             <faults.package>${faults.package}</faults.package>
           </systemPropertyVariables>

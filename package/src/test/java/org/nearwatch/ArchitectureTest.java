@@ -1,6 +1,8 @@
 package org.nearwatch;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClass;
@@ -62,7 +64,8 @@ class ArchitectureTest {
     "matcher, core engine feed routing delivery changes placement replica storage",
     "gateway, core words feed delivery changes alerts storage",
     "importer, client values core feed gateway runtime words",
-    "bench, workload cli",
+    "upgrade, core engine gateway log matcher storage store",
+    "bench, workload client cli",
   })
   void aModuleUsesOnlyThoseBelowIt(String module, String allowed) {
     List<JavaClass> own = CLASSES.stream().filter(each -> moduleOf(each).equals(module)).toList();
@@ -113,6 +116,15 @@ class ArchitectureTest {
         .orShould()
         .callMethod(Math.class, "random")
         .check(CLASSES);
+  }
+
+  @Test
+  void theMatchersPackagesFormNoCircle() {
+    slices()
+        .matching(ROOT + "(**)")
+        .should()
+        .beFreeOfCycles()
+        .check(CLASSES.that(resideInAPackage(ROOT + "matcher..")));
   }
 
   @Test

@@ -20,6 +20,7 @@ import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.Keys;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.Room;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.gateway.access.Certificates;
 import org.nearwatch.gateway.access.TokenFile;
@@ -174,8 +175,8 @@ final class Machine {
       throws InterruptedException {
     try {
       JsonNode cluster = client.call("GET", "/v1/cluster");
-      if (hasOnlyLostHistory(cluster)) {
-        System.err.println(cluster.path("problems").path(0).asText());
+      if (hasOnlyLastingProblems(cluster)) {
+        cluster.path("problems").forEach(problem -> System.err.println(problem.asText()));
         return null;
       }
       return cluster.path("healthy").asBoolean() || lacksOnlyOthersNodes(cluster, own)
@@ -187,12 +188,15 @@ final class Machine {
     }
   }
 
-  /** Reads and writes then work, and waiting brings nothing back. */
-  private static boolean hasOnlyLostHistory(JsonNode cluster) {
+  /** Reads and posts then work, and waiting brings back neither lost history nor room. */
+  static boolean hasOnlyLastingProblems(JsonNode cluster) {
     List<JsonNode> nodes = cluster.path("nodes").valueStream().toList();
-    return cluster.path("problems").size() == 1
-        && nodes.stream().allMatch(node -> node.path("ready").asBoolean())
-        && nodes.stream().anyMatch(node -> node.path("lost_history").asInt() > 0);
+    JsonNode problems = cluster.path("problems");
+    long ofRoom = problems.valueStream().filter(p -> p.asText().contains(Room.NONE_LEFT)).count();
+    int ofHistory = nodes.stream().anyMatch(node -> node.path("lost_history").asInt() > 0) ? 1 : 0;
+    return !problems.isEmpty()
+        && problems.size() == ofRoom + ofHistory
+        && nodes.stream().allMatch(node -> node.path("ready").asBoolean());
   }
 
   /** A node that joined by its own options is not this command's to start, or to wait for. */

@@ -30,12 +30,13 @@ record MachineShares(List<Role> sharers, long memoryMib, int cores) {
   }
 
   /**
-   * With over five nodes to a core, the optimizing compilers are not done for many minutes, and
-   * results are late meanwhile. These roles have much code and no hot spot, so they gain least. See
-   * journal/bug-spellings-swamp-the-store.md.
+   * From seven nodes to two cores, the optimizing compilers are not done for many minutes, and
+   * writes time out meanwhile. These roles have much code and no hot spot, so they gain least. See
+   * journal/bug-sender-spins.md.
    */
   boolean forgoesOptimizing(Role role) {
-    return sharers.size() > 5 * cores && (role == Role.LOG || role == Role.PLANNER);
+    return 2 * sharers.size() >= 7 * cores
+        && (role == Role.LOG || role == Role.PLANNER || role == Role.GATEWAY);
   }
 
   /**

@@ -35,6 +35,7 @@ import org.nearwatch.replica.ClusterMark;
 import org.nearwatch.runtime.FolderDisk;
 import org.nearwatch.runtime.LevelMark;
 import org.nearwatch.store.ShardDraft;
+import org.nearwatch.upgrade.StoreFounding;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;

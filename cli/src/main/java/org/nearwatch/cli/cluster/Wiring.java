@@ -43,6 +43,7 @@ import org.nearwatch.runtime.NodeRuntime;
 import org.nearwatch.runtime.OwnerOnly;
 import org.nearwatch.runtime.ProcessFigures;
 import org.nearwatch.store.StoreNode;
+import org.nearwatch.upgrade.TodaysWords;
 import org.slf4j.LoggerFactory;
 
 /**

@@ -26,12 +26,13 @@ class MachineSharesTest {
   }
 
   @Test
-  void logNodesForgoOptimizingOnlyOnAnOvercrowdedMachine() {
+  void logNodesAndGatewaysForgoOptimizingOnlyOnAnOvercrowdedMachine() {
     var roles = new ArrayList<>(Collections.nCopies(15, MATCHER));
     roles.add(LOG);
     assertThat(new MachineShares(roles, 16 << 10, 3).forgoesOptimizing(LOG)).isTrue();
     assertThat(new MachineShares(roles, 16 << 10, 3).forgoesOptimizing(MATCHER)).isFalse();
-    assertThat(new MachineShares(roles, 16 << 10, 4).forgoesOptimizing(LOG)).isFalse();
+    assertThat(new MachineShares(roles, 16 << 10, 4).forgoesOptimizing(GATEWAY)).isTrue();
+    assertThat(new MachineShares(roles, 16 << 10, 5).forgoesOptimizing(LOG)).isFalse();
   }
 
   @Test

@@ -130,7 +130,8 @@ final class EventReader {
   /** False if the gateway waits for more of the request. */
   private boolean readAnswer(int gateway, Request request) throws InterruptedException {
     var answer = send(gateway, request);
-    try (StreamLines lines = StreamLines.of(answer.body(), () -> gateways.lookout.check(gateway))) {
+    try (StreamLines lines =
+        StreamLines.of(answer.body(), () -> gateways.lookout.checkStream(gateway))) {
       if (answer.statusCode() == 202) {
         upload.heard(Json.orMissing(String.valueOf(lines.next(silence))));
         return false;

@@ -23,7 +23,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** HTTP to a list of gateways. It stays with one until that one fails. */
+/** HTTP to a list of gateways. It stays with one until that one fails or is slow. */
 final class Gateways {
   /** One try of a call that is safe to repeat. */
   interface Try<T> {
@@ -110,7 +110,7 @@ final class Gateways {
   <T> T retried(Try<T> call) throws InterruptedException {
     var waits = new Patience(patience);
     while (true) {
-      int gateway = current.get();
+      int gateway = current();
       try {
         return call.at(gateway);
       } catch (NearwatchException failure) {
@@ -156,8 +156,9 @@ final class Gateways {
     }
   }
 
+  /** Where the next try goes. One that is under way stays, so a move leaves no write in doubt. */
   int current() {
-    return current.get();
+    return current.updateAndGet(lookout.waits::fitFrom);
   }
 
   /** Turns to the next gateway, unless another caller already has. */

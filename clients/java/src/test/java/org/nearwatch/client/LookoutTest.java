@@ -29,6 +29,7 @@ class LookoutTest {
   private final CompletableFuture<HttpExchange> held = new CompletableFuture<>();
   private volatile boolean freezes = true;
   private volatile int readiness = 200;
+  private volatile int readinessOfA = 200;
   private HttpServer server;
   private Gateways gateways;
 
@@ -66,7 +67,7 @@ class LookoutTest {
     asked.add(path);
     if (path.endsWith("/readyz")) {
       if (!freezes || path.startsWith("/b")) {
-        exchange.sendResponseHeaders(readiness, -1);
+        exchange.sendResponseHeaders(path.startsWith("/a") ? readinessOfA : readiness, -1);
         exchange.close();
         probes.release();
       }
@@ -139,7 +140,22 @@ class LookoutTest {
   }
 
   @Test
-  void soItDoesIfNoOtherIsReady() throws Exception {
+  void butTheNextGoesElsewhereOnceItHasSaidSo() throws Exception {
+    freezes = false;
+    readinessOfA = 503;
+    CompletableFuture<String> first = call();
+    while (asked.stream().filter("/b/readyz"::equals).count() < 3) {
+      probes.acquire();
+    }
+
+    say(held.join(), "from a").close();
+
+    assertThat(first.join()).isEqualTo("from a");
+    assertThat(call().join()).contains("from b");
+  }
+
+  @Test
+  void aCallStaysIfNoOtherIsReady() throws Exception {
     readiness = 503;
     assertThatItStays();
   }

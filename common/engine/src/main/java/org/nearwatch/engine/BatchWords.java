@@ -29,6 +29,7 @@ final class BatchWords {
   private long[] subjects = {};
   private int[] starts = {};
   private int[] sorted = {};
+  private int shift;
 
   /** Takes in those of a batch's posts that it does not have yet. */
   void follow(RecordBatch batch) {
@@ -94,14 +95,14 @@ final class BatchWords {
    */
   void sort(int[] picked, int size) {
     int buckets = Integer.highestOneBit(2 * size | 2);
-    int shift = Integer.numberOfLeadingZeros(buckets - 1);
+    shift = Integer.numberOfLeadingZeros(buckets - 1);
     if (buckets > starts.length) {
       starts = new int[buckets];
       sorted = new int[buckets];
     }
     Arrays.fill(starts, 0, buckets, 0);
     for (int i = 0; i < size; i++) {
-      starts[term(picked[i]) >>> shift]++;
+      starts[bucket(term(picked[i]))]++;
     }
     for (int bucket = 0, start = 0; bucket < buckets; bucket++) {
       int inBucket = starts[bucket];
@@ -110,8 +111,13 @@ final class BatchWords {
     }
     for (int i = 0; i < size; i++) {
       int word = picked[i];
-      sorted[starts[term(word) >>> shift]++] = word;
+      sorted[starts[bucket(term(word))]++] = word;
     }
+  }
+
+  /** In the last sort. The words of a bucket lie together. */
+  int bucket(int term) {
+    return term >>> shift;
   }
 
   int term(int word) {

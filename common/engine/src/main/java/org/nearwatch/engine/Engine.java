@@ -53,7 +53,7 @@ public final class Engine {
   private final Tuning tuning;
   private final Judge judge = new Judge();
   private final Summaries summaries = new Summaries();
-  private final Fates fates;
+  private final EndedSubscriptions ended;
   private Store store;
   private long lastPosition;
   private long postsProbed;
@@ -65,11 +65,11 @@ public final class Engine {
   }
 
   public Engine(Tuning tuning) {
-    this(tuning, new Store(tuning.scan()), 0, new Fates());
+    this(tuning, new Store(tuning.scan()), 0, new EndedSubscriptions());
   }
 
-  private Engine(Tuning tuning, Store store, long lastPosition, Fates fates) {
-    this.fates = fates;
+  private Engine(Tuning tuning, Store store, long lastPosition, EndedSubscriptions ended) {
+    this.ended = ended;
     this.tuning = tuning;
     this.store = store;
     this.lastPosition = lastPosition;
@@ -328,9 +328,9 @@ public final class Engine {
     judge.reaches.forget(key.position());
     store.remove(record);
     store.subscriptions.versions.forget(key.position());
-    fates.unsubscribed(key, batch.position(pick));
+    ended.unsubscribed(key, batch.position(pick));
     if (Records.isExpiry(batch.array(pick), batch.offset(pick), batch.length(pick))) {
-      fates.expired(key.position());
+      ended.expired(key.position());
     }
     for (int term : terms) {
       summaries.noteDeparture(store, term);
@@ -531,8 +531,8 @@ public final class Engine {
   }
 
   /** Snapshots, splits and merges carry these. */
-  public Fates fates() {
-    return fates;
+  public EndedSubscriptions ended() {
+    return ended;
   }
 
   /** Whether a {@link Records#RESPELL} would give its subscription a spelling. */
@@ -697,7 +697,7 @@ public final class Engine {
    * @return the {@link #referencedPositions}, which cost next to nothing on the way
    */
   public long[] write(WireWriter out) {
-    return new EngineSnapshot(store, lastPosition, fates).write(out);
+    return new EngineSnapshot(store, lastPosition, ended).write(out);
   }
 
   /**
@@ -707,7 +707,7 @@ public final class Engine {
    */
   public static Engine read(WireReader in) {
     EngineSnapshot snapshot = EngineSnapshot.read(in, Tuning.DEFAULT.scan());
-    return new Engine(Tuning.DEFAULT, snapshot.store(), snapshot.lastPosition(), snapshot.fates());
+    return new Engine(Tuning.DEFAULT, snapshot.store(), snapshot.lastPosition(), snapshot.ended());
   }
 
   /** Copies the subscriptions into two new engines, and leaves this one as it is. */
@@ -752,7 +752,7 @@ public final class Engine {
           }
         });
     store = keep ? store : new Store(tuning.scan());
-    List<Fates> shares = fates.partition(parts, partOf);
+    List<EndedSubscriptions> shares = ended.partition(parts, partOf);
     return IntStream.range(0, parts)
         .mapToObj(
             i ->
@@ -770,7 +770,7 @@ public final class Engine {
   public static Engine merge(Engine one, Engine other) {
     Store merged = Store.merge(one.store, other.store, one.tuning.scan());
     long last = Math.max(one.lastPosition, other.lastPosition);
-    return new Engine(one.tuning, merged, last, Fates.merge(one.fates, other.fates));
+    return new Engine(one.tuning, merged, last, EndedSubscriptions.merge(one.ended, other.ended));
   }
 
   /** The number of subscriptions. */
@@ -786,7 +786,7 @@ public final class Engine {
   /** The heap that the subscriptions, results and index hold, spare room included. */
   public long bytes() {
     long toSleep = judge.usage.isLazy() && hasSpares() ? Math.max(0, store.roomToSleep()) : 0;
-    return store.bytes() + toSleep + fates.bytes() + judge.reaches.wants.bytes();
+    return store.bytes() + toSleep + ended.bytes() + judge.reaches.wants.bytes();
   }
 
   /** How many {@link #referencedPositions} there would be if every list were full. */

@@ -19,13 +19,13 @@ import org.nearwatch.core.wire.WireWriter;
  * {@link SubscriptionKey}    k: u8    term count: u8    terms: ints
  * its keywords after their length as a u16, or none if they are its terms' words
  * filled: u8    that many {@link SnapshotEntries}, with {@link SnapshotExtras} round them
- * and then the {@link Fates}
+ * and then the {@link EndedSubscriptions}
  * from version 5: the {@link Versions}. The keys above have the present pins
  * </pre>
  *
  * @param lastPosition that of the last record applied
  */
-record EngineSnapshot(Store store, long lastPosition, Fates fates) {
+record EngineSnapshot(Store store, long lastPosition, EndedSubscriptions ended) {
   /**
    * Versions before 3 end before the fates, and those before 4 have no extras. Only an engine that
    * has met revisions or sleep writes version 5.
@@ -55,7 +55,7 @@ record EngineSnapshot(Store store, long lastPosition, Fates fates) {
           count[0] = SnapshotEntries.write(page, at, out, positions, count[0] + 1);
           SnapshotExtras.writeTail(page, at, out);
         });
-    fates.write(out);
+    ended.write(out);
     if (!isFormer) {
       store.subscriptions.versions.write(out);
     }
@@ -89,12 +89,13 @@ record EngineSnapshot(Store store, long lastPosition, Fates fates) {
     for (int i = 0; i < count; i++) {
       loader.file(readSubscription(in, loader.subscriptions, lastPosition, version));
     }
-    Fates fates = version >= 3 ? Fates.read(in) : new Fates();
+    EndedSubscriptions ended =
+        version >= 3 ? EndedSubscriptions.read(in) : new EndedSubscriptions();
     if (version >= 5) {
       loader.subscriptions.versions.read(
           in, each -> loader.subscriptions.find(each) != Blocks.NONE);
     }
-    return new EngineSnapshot(loader.finish(scan), lastPosition, fates);
+    return new EngineSnapshot(loader.finish(scan), lastPosition, ended);
   }
 
   private static int readSubscription(

@@ -15,6 +15,9 @@ final class Push {
   /** A probe that touches less than one in so many of its list's leaves meets no crowd. */
   private static final int CROWD_SHARE = 16;
 
+  /** For each of {@link Tuning#pullAtVisits}: twice what a leaf holds. See {@link #isBusy}. */
+  private static final int CANDIDATES_A_LEAF = 2 * Leaves.MOST;
+
   private final Queues q = Queues.ofThisThread();
   private final RecordBatch batch;
   private final TermIndex index;
@@ -23,7 +26,10 @@ final class Push {
   private final Pull pull;
   private final Judge judge;
   private final boolean hasFiltered;
+  private final long busyCandidatesALeaf;
   private int crowdLeaves;
+  private int bucket = -1;
+  private long candidatesBeforeBucket;
   private int probes;
 
   Push(
@@ -45,6 +51,8 @@ final class Push {
         new Pull(
             batch, arena, index, judge, candidates, summaries, tuning.pullAtVisits(), removing);
     crowdLeaves = tuning.crowdLeaves();
+    boolean isOneTicksPosts = store.subscriptions.hasSpared() && !removing;
+    busyCandidatesALeaf = isOneTicksPosts ? (long) CANDIDATES_A_LEAF * tuning.pullAtVisits() : 0;
   }
 
   /** Takes so many words, which are in the order of their posts. */
@@ -136,7 +144,8 @@ final class Push {
       q.touched[block] = directories.holding(directory, block * Scan.WIDTH, x, y, z);
       leaves += Long.bitCount(q.touched[block]);
     }
-    if (leaves >= crowdLeaves
+    if (isBusy(q.term[probe], count)
+        && leaves >= crowdLeaves
         && leaves * CROWD_SHARE >= count
         && leaves - pickyLeavesTouched(directory) >= crowdLeaves) {
       pull.add(
@@ -151,6 +160,20 @@ final class Push {
         runVisits();
       }
     }
+  }
+
+  /**
+   * Whether a word has cost enough in this run for the rest of its probes to be set aside. With
+   * spares a run is one tick, in which a surge's word has too few posts for a pull to pay. So it
+   * must first have met its list several times over, as in a burst. See journal/matcher-surge.md.
+   */
+  private boolean isBusy(int term, int leaves) {
+    // The probes of words that share a bucket are mixed, so they are counted together.
+    if (q.words.bucket(term) != bucket) {
+      bucket = q.words.bucket(term);
+      candidatesBeforeBucket = judge.candidates;
+    }
+    return judge.candidates - candidatesBeforeBucket >= busyCandidatesALeaf * leaves;
   }
 
   /** These are no crowd: their gates take less to pass than their records to read. */

@@ -18,7 +18,7 @@ final class Reaches {
   final Wants wants;
 
   /** But for the sleepers, which may be nearly all. */
-  final Shorts shorts = new Shorts();
+  final ShortSubscriptions shorts = new ShortSubscriptions();
 
   /** The end of the tick that is being applied. */
   long tickEnd;

@@ -377,4 +377,13 @@ class RemovalTest {
     step();
     assertThat(copy.engine.candidates() - before).isEqualTo(2000);
   }
+
+  @Test
+  void aBurstFromOnePlaceCostsACrowdAFewVisitsEach() {
+    IntStream.range(0, 2000).forEach(i -> market.subscribe(i, i, Wish.plain(1, 1, "a")));
+    step();
+    IntStream.range(0, 500).forEach(_ -> post(1));
+    step();
+    assertThat(copy.engine.candidates()).isLessThan(2000L * 15);
+  }
 }

@@ -32,7 +32,7 @@ import org.nearwatch.core.io.ReadAhead;
 /** A {@link Disk} in the {@code files} folder of a node's own, which it locks. */
 public final class FolderDisk implements Disk, Closeable {
   /** The JDK copies through a direct buffer as large as each call, and keeps it for the thread. */
-  private static final int SLICE_BYTES = 1 << 20;
+  private static final int SLICE_BYTES = DiskFile.HUGE_PAGE_BYTES;
 
   private final Path folder;
   private final FileStore store;

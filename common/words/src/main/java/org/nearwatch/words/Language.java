@@ -9,8 +9,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * A language whose singulars and plurals a keyword can find. See docs/words.md, and for how the
- * tables were chosen, journal/words-plurals.md.
+ * A language whose singulars and plurals a keyword can find. See docs/reference/words.md, and for
+ * how the tables were chosen, journal/words-plurals.md.
  *
  * <p>A form that is no word costs only room, so the tables err on that side.
  */

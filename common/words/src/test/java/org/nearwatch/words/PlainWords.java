@@ -13,10 +13,10 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * What {@code docs/words.md} says, for scripts with spaces, done the slow way: every reading of the
- * whole post is compared with every reading of the keyword. It has no caps, and uses nothing of the
- * package that it checks. A reading is words between spaces, and no keyword begins at a word that
- * starts with "!", or ends at one that ends with "^".
+ * What {@code docs/reference/words.md} says, for scripts with spaces, done the slow way: every
+ * reading of the whole post is compared with every reading of the keyword. It has no caps, and uses
+ * nothing of the package that it checks. A reading is words between spaces, and no keyword begins
+ * at a word that starts with "!", or ends at one that ends with "^".
  */
 final class PlainWords {
   private static final String RUN = "(?:[\\p{L}\\d]|(?<=\\d)[.,](?=\\d))++";

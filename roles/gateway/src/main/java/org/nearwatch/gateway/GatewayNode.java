@@ -26,6 +26,7 @@ import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.RoleHeap;
 import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.cluster.RosterClient;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.cluster.TimeOfDay;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
@@ -104,6 +105,7 @@ public final class GatewayNode implements Node {
   private final PlanChanger changer;
   private final WaitingReads defaultReads;
   private final Freshness freshness;
+  private final OwnDelay ownDelay;
   private final FairShare shares;
   private final StoreProgress storeProgress;
   private final RoomGate room = new RoomGate();
@@ -123,6 +125,7 @@ public final class GatewayNode implements Node {
   private volatile @Nullable Seal seal;
   private volatile boolean logIsBehind;
   private volatile @Nullable Problem whileUninformed;
+  private volatile boolean awaitsTheCluster = true;
   private volatile Keeping keeps = Keeping.UNDECIDED;
 
   /** Starts a gateway whose reads and watches may fill part of this process's heap. */
@@ -164,6 +167,7 @@ public final class GatewayNode implements Node {
     pages = new FeedPages(env, cluster.logAddresses(), writer, alertReaders::oldest);
     defaultReads = new WaitingReads(loop);
     freshness = new Freshness(loop, this::proofBarrier, this::served);
+    ownDelay = new OwnDelay(loop.nowMillis());
     changer = new PlanChanger(loop, plans, writer);
     singles = new WriteCoalescer(loop, writer::append);
     storeProgress = new StoreProgress(store);
@@ -377,6 +381,14 @@ public final class GatewayNode implements Node {
     return logIsBehind ? logRefusal : ofSubscribe ? whileUninformed : null;
   }
 
+  /**
+   * Whether it has yet to hear of live groups, and no other gateway is ready either, as after a
+   * restart of everything. Safe on any thread.
+   */
+  public boolean awaitsTheCluster() {
+    return awaitsTheCluster;
+  }
+
   /** The log still answers the retries of stored subscribes that a refusal holds for. */
   private void send(
       List<Write> writes, RoomGate.@Nullable Refusal refusal, Consumer<List<Outcome>> done) {
@@ -507,8 +519,7 @@ public final class GatewayNode implements Node {
 
   /** Why a load balancer should send nothing here, or null if it may. */
   public @Nullable String whyNotReady() {
-    Member member = plans.plan().members().get(self.name());
-    if (member != null && member.draining()) {
+    if (isDrained(self)) {
       return "this gateway is drained";
     }
     if (whyUnable() == null && room.isStarting()) {
@@ -517,7 +528,17 @@ public final class GatewayNode implements Node {
     if (whyUnable() == null && expiries.awaitTheTime(plans.plan())) {
       return Expiries.NO_TIME;
     }
-    return whyUnable();
+    return whyUnable() == null ? ownDelay.whyAside(loop.nowMillis()) : whyUnable();
+  }
+
+  /** Notes how long a task took to pass a thread that serves connections, and then this loop. */
+  public void wasReachedAfter(long millis) {
+    ownDelay.sample(millis, loop.nowMillis());
+  }
+
+  private boolean isDrained(NodeSpec node) {
+    Member member = plans.plan().members().get(node.name());
+    return member != null && member.draining();
   }
 
   /** Lets a part outside the logic, such as the HTTP server, add to each report. */
@@ -534,6 +555,7 @@ public final class GatewayNode implements Node {
     counts.forEach(status::figure);
     status.figure(
         "linger_millis", streamers.stream().mapToInt(Streamer::lingerMillis).max().orElse(0));
+    status.figure(Signal.OWN_DELAY_MILLIS, ownDelay.millis());
     shares.report(status);
     alertReaders.report(status);
     alertOutput.report(status);
@@ -590,6 +612,7 @@ public final class GatewayNode implements Node {
     if (room.isInformed()) {
       whileUninformed = null;
     }
+    awaitsTheCluster = !room.isInformed() && !roster.roster().hasReady(Role.GATEWAY);
   }
 
   private void reviewGroups() {
@@ -597,6 +620,14 @@ public final class GatewayNode implements Node {
     time.review(heard.clocks(), plans.plan().nodes());
     history.lost.record(plans.plan(), changer);
     shares.read(heard);
+    ownDelay.review(
+        heard.sightings().values().stream()
+            .filter(Roster.Sighting::up)
+            .map(Roster.Sighting::status)
+            .filter(each -> each.ready() && each.says(Signal.OWN_DELAY_MILLIS))
+            .filter(each -> !each.node().name().equals(self.name()) && !isDrained(each.node()))
+            .mapToDouble(each -> each.get(Signal.OWN_DELAY_MILLIS)),
+        loop.nowMillis());
     alertReaders.review(plans.plan(), heard, writer.position());
     alertOutput.review(plans.plan(), heard);
     fullDisks.review(plans.plan(), heard);

@@ -312,6 +312,6 @@ final class RoomGate {
   }
 
   private static String words(Limit limit) {
-    return "there is no room for more subscriptions: " + limit.cause();
+    return Room.NONE_LEFT + ": " + limit.cause();
   }
 }

@@ -58,7 +58,7 @@ final class Members {
   private final SortedMap<String, Long> heardAtMillis = new TreeMap<>();
   private final Map<Address, Long> visits = new HashMap<>();
   private final Fence fence = new Fence();
-  private final Margins margins = new Margins();
+  private final AllowedLag allowedLag = new AllowedLag();
   private @Nullable Question lastQuestion;
   private long visit;
   private long round;
@@ -111,10 +111,12 @@ final class Members {
         .toList();
   }
 
-  /** The answers of the nodes that have applied more than their {@link Margins} past an index. */
+  /**
+   * The answers of the nodes that have applied more than their {@link AllowedLag} past an index.
+   */
   Stream<Answer> farAheadOf(long applied) {
     return answers.entrySet().stream()
-        .filter(each -> each.getValue().appliedIndex() > applied + margins.of(each.getKey()))
+        .filter(each -> each.getValue().appliedIndex() > applied + allowedLag.of(each.getKey()))
         .map(Map.Entry::getValue);
   }
 
@@ -155,7 +157,7 @@ final class Members {
     heardAtMillis.put(name, now);
     Answer before = answers.put(name, answer);
     long advance = before == null ? 0 : answer.appliedIndex() - before.appliedIndex();
-    margins.advanced(name, advance, silenceMillis);
+    allowedLag.advanced(name, advance, silenceMillis);
     listener.answered(answer, before, silenceMillis);
   }
 }

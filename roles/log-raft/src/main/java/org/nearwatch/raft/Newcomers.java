@@ -1,6 +1,8 @@
 package org.nearwatch.raft;
 
 import java.io.IOException;
+import java.lang.reflect.Method;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -37,13 +39,39 @@ final class Newcomers {
   /** Any thread may bring a pre-vote, but real votes must come one at a time. */
   RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
     RaftServer.Division division = division();
-    ByteString candidate = request.getServerRequest().getRequestorId();
-    if (division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING) {
-      if (request.getPreVote() && !knows(division, server.getId())) {
-        return encourage(request);
+    synchronized (division) {
+      if (division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING) {
+        if (!knows(division, server.getId())) {
+          return request.getPreVote() ? encourage(request) : voteAndRest(division, request);
+        }
+        wake(division);
       }
-      wake(division);
     }
+    return decide(division, request);
+  }
+
+  /**
+   * A peer that does not know of its joining runs only for the vote. If it went on, it would stand
+   * at the next silence, and Ratis closes a candidate that is no member.
+   */
+  @SuppressWarnings("unchecked")
+  private RequestVoteReplyProto voteAndRest(
+      RaftServer.Division division, RequestVoteRequestProto request) throws IOException {
+    Object life = RatisInternals.get(division, "lifeCycle");
+    var state = (AtomicReference<LifeCycle.State>) RatisInternals.get(life, "current");
+    state.compareAndSet(LifeCycle.State.STARTING, LifeCycle.State.RUNNING);
+    try {
+      return decide(division, request);
+    } finally {
+      Object role = RatisInternals.get(division, "role");
+      call(RatisInternals.method(role.getClass(), "shutdownFollowerState"), role);
+      state.compareAndSet(LifeCycle.State.RUNNING, LifeCycle.State.STARTING);
+    }
+  }
+
+  private RequestVoteReplyProto decide(
+      RaftServer.Division division, RequestVoteRequestProto request) throws IOException {
+    ByteString candidate = request.getServerRequest().getRequestorId();
     var asked = request.toBuilder();
     asked.getServerRequestBuilder().setRequestorId(standIn(division, candidate));
     var reply = server.requestVote(asked.build()).toBuilder();
@@ -88,18 +116,21 @@ final class Newcomers {
 
   /** What Ratis does when a leader tells a peer that it has joined. */
   private static void wake(RaftServer.Division division) {
-    synchronized (division) {
-      LifeCycle life = (LifeCycle) RatisInternals.get(division, "lifeCycle");
-      if (life.compareAndTransition(LifeCycle.State.STARTING, LifeCycle.State.RUNNING)) {
-        Object role = RatisInternals.get(division, "role");
-        try {
+    LifeCycle life = (LifeCycle) RatisInternals.get(division, "lifeCycle");
+    if (life.compareAndTransition(LifeCycle.State.STARTING, LifeCycle.State.RUNNING)) {
+      Object role = RatisInternals.get(division, "role");
+      Method start =
           RatisInternals.method(
-                  role.getClass(), "startFollowerState", division.getClass(), Object.class)
-              .invoke(role, division, "asked for a vote");
-        } catch (ReflectiveOperationException e) {
-          throw RatisInternals.changed(e);
-        }
-      }
+              role.getClass(), "startFollowerState", division.getClass(), Object.class);
+      call(start, role, division, "asked for a vote");
+    }
+  }
+
+  private static void call(Method method, Object target, Object... arguments) {
+    try {
+      method.invoke(target, arguments);
+    } catch (ReflectiveOperationException e) {
+      throw RatisInternals.changed(e);
     }
   }
 

@@ -4,6 +4,12 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.util.Native;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.log.Entry;
 
@@ -25,6 +31,21 @@ final class Packing {
 
   private static final int FRAME_MAGIC = 0xFD2FB528;
 
+  private static final class Packed implements Message {
+    private final ByteString stored;
+    final byte[] plain;
+
+    Packed(ByteString stored, byte[] plain) {
+      this.stored = stored;
+      this.plain = plain;
+    }
+
+    @Override
+    public ByteString getContent() {
+      return stored;
+    }
+  }
+
   private Packing() {}
 
   /**
@@ -42,6 +63,24 @@ final class Packing {
 
   static byte[] pack(byte[] entry) {
     return entry.length < LEAST_BYTES ? entry : Zstd.compress(entry, LEVEL);
+  }
+
+  /** What a leader gives Ratis. It keeps a packed entry's bytes, for {@link #entryOf}. */
+  static Message proposal(byte[] entry) {
+    ByteString stored = UnsafeByteOperations.unsafeWrap(pack(entry));
+    return entry.length < LEAST_BYTES ? Message.valueOf(stored) : new Packed(stored, entry);
+  }
+
+  /** The followers hear of a commit only after this, so all would wait for the leader to unpack. */
+  static byte[] entryOf(TransactionContext committed) {
+    RaftClientRequest request = committed.getClientRequest();
+    return request != null && request.getMessage() instanceof Packed own
+        ? own.plain
+        : entryOf(committed.getLogEntry());
+  }
+
+  static byte[] entryOf(LogEntryProto stored) {
+    return unpack(stored.getStateMachineLogEntry().getLogData().toByteArray());
   }
 
   /** It needs no library, which a full disk has no room for. Only writes make an entry large. */

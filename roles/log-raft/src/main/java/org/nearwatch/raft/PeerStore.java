@@ -230,7 +230,7 @@ final class PeerStore {
     for (LogEntryProto entry : lend(point)) {
       last = new LogPoint(entry.getTerm(), entry.getIndex());
       if (entry.hasStateMachineLogEntry()) {
-        data.put(last, Packing.unpack(entry.getStateMachineLogEntry().getLogData().toByteArray()));
+        data.put(last, Packing.entryOf(entry));
       }
     }
     return data.isEmpty() && !last.equals(point) ? dataAfter(last) : data;

@@ -76,10 +76,10 @@ final class RaftConsensus implements Consensus {
   private final PeerStore store;
   private final Entrance entrance;
   private final Members members;
-  private final Spell whole = new Spell(ASK_RUNNING_MILLIS);
+  private final ConditionTimer whole = new ConditionTimer(ASK_RUNNING_MILLIS);
   private final DiskProbe probe;
   private final Watchdog watchdog = new Watchdog();
-  private final Overrun overrun = new Overrun();
+  private final RestartDeadline restartDeadline = new RestartDeadline();
   private final Whereabouts whereabouts = new Whereabouts();
   private final ExecutorService control =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("raft").factory());
@@ -209,7 +209,7 @@ final class RaftConsensus implements Consensus {
           "its disk fails or stalls on writes, so the log cannot count on it and stops unless most"
               + " nodes are sound: free space on that disk or replace it");
     }
-    String overdue = overrun.trouble();
+    String overdue = restartDeadline.trouble();
     if (overdue != null) {
       status.trouble(Trouble.Harm.AT_RISK, overdue);
     }
@@ -220,7 +220,7 @@ final class RaftConsensus implements Consensus {
     closed = true;
     var closing = control.submit(this::closeRatis);
     try {
-      closing.get(Overrun.Stage.STOP.limitMillis, TimeUnit.MILLISECONDS);
+      closing.get(RestartDeadline.Stage.STOP.limitMillis, TimeUnit.MILLISECONDS);
     } catch (TimeoutException e) {
       throw new IOException("the Raft server does not stop", e);
     } catch (ExecutionException e) {
@@ -276,16 +276,16 @@ final class RaftConsensus implements Consensus {
     }
   }
 
-  private Overrun.@Nullable Stage stage() {
+  private RestartDeadline.@Nullable Stage stage() {
     if (stopping) {
-      return Overrun.Stage.STOP;
+      return RestartDeadline.Stage.STOP;
     }
     boolean waits = stepsOffLoop > 0 || rehearsing || (running == null && atGate == null);
-    return waits ? Overrun.Stage.START : null;
+    return waits ? RestartDeadline.Stage.START : null;
   }
 
   private void poll() {
-    overrun.note(stage(), probe.isSound() && !closed, loop.nowMillis());
+    restartDeadline.note(stage(), probe.isSound() && !closed, loop.nowMillis());
     // A node that cannot write or start still answers, since no other can start without that.
     refused &= atGate == null || loop.nowMillis() - gateSinceMillis < RETRY_MILLIS;
     if (atGate != null && couldStart() && !borrowing && !rehearsing) {
@@ -642,7 +642,7 @@ final class RaftConsensus implements Consensus {
     loop.execute(
         () -> {
           stepsOffLoop--;
-          overrun.noteStepEnded(loop.nowMillis());
+          restartDeadline.noteStepEnded(loop.nowMillis());
           next.run();
         });
   }

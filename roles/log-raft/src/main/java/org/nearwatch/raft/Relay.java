@@ -44,10 +44,8 @@ final class Relay extends BaseStateMachine {
   private static final long TAKE_UP_MILLIS = 3000;
 
   private record Committed(LogPoint point, byte[] entry) {
-    static Committed of(LogEntryProto entry) {
-      return new Committed(
-          new LogPoint(entry.getTerm(), entry.getIndex()),
-          Packing.unpack(entry.getStateMachineLogEntry().getLogData().toByteArray()));
+    static Committed of(LogEntryProto stored, byte[] entry) {
+      return new Committed(new LogPoint(stored.getTerm(), stored.getIndex()), entry);
     }
   }
 
@@ -165,7 +163,7 @@ final class Relay extends BaseStateMachine {
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
     if (entry.getIndex() > applied.index()) {
-      enqueue(Committed.of(entry));
+      enqueue(Committed.of(entry, Packing.entryOf(transaction)));
     }
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     return CompletableFuture.completedFuture(Message.EMPTY);
@@ -190,7 +188,7 @@ final class Relay extends BaseStateMachine {
    * Says whether it was taken. For the loop.
    */
   boolean applyAhead(LogEntryProto entry) {
-    return !detached && !retrying && apply(Committed.of(entry));
+    return !detached && !retrying && apply(Committed.of(entry, Packing.entryOf(entry)));
   }
 
   private boolean apply(Committed next) {

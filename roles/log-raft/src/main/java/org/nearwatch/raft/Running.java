@@ -61,9 +61,9 @@ final class Running {
   private final LogPoint joinPoint;
   private final long id;
   private final Heirs heirs;
-  private final Knocks knocks = new Knocks();
-  private final Spell unsynced = new Spell(LONGEST_POLL_MILLIS);
-  private final Spell heldUp = new Spell(LONGEST_POLL_MILLIS);
+  private final UnreachedPeers unreached = new UnreachedPeers();
+  private final ConditionTimer unsynced = new ConditionTimer(LONGEST_POLL_MILLIS);
+  private final ConditionTimer heldUp = new ConditionTimer(LONGEST_POLL_MILLIS);
   private FeedSpan feed = FeedSpan.NONE;
   private long doubts;
   private long awaitedIndex = -1;
@@ -234,7 +234,7 @@ final class Running {
 
   /** Keeps a follower's channels open, so that an election finds them ready. */
   void keepChannels(Collection<Answer> answers) {
-    if (loop.nowMillis() - knockedAtMillis < Knocks.EVERY_MILLIS) {
+    if (loop.nowMillis() - knockedAtMillis < UnreachedPeers.EVERY_MILLIS) {
       return;
     }
     knockedAtMillis = loop.nowMillis();
@@ -245,18 +245,18 @@ final class Running {
         others.add(other);
       }
     }
-    knocks.sent(others.stream().map(Peer::name).toList());
+    unreached.sent(others.stream().map(Peer::name).toList());
     for (Peer other : others) {
-      if (knocks.needsNewChannels(other.name())) {
+      if (unreached.needsNewChannels(other.name())) {
         ratis.reconnect(other);
       }
-      control.execute(() -> ratis.knock(other, () -> knocks.answered(other.name())));
+      control.execute(() -> ratis.knock(other, () -> unreached.answered(other.name())));
     }
   }
 
   /** Says which nodes answer this follower, but not on their Raft ports, if any do. */
   @Nullable String unreachedPorts() {
-    return knocks.trouble();
+    return unreached.trouble();
   }
 
   /**

@@ -123,6 +123,15 @@ final class Sender extends GrpcLogAppender {
     }
   }
 
+  /**
+   * Ratis would also say yes whenever it has no stream, as to a follower that is away. With no
+   * request due, the sender would then spin. See journal/bug-sender-spins.md.
+   */
+  @Override
+  public boolean shouldSendAppendEntries() {
+    return hasAppendEntries() || getHeartbeatWaitTimeMs() <= 0;
+  }
+
   @Override
   public boolean hasAppendEntries() {
     return super.hasAppendEntries() && !withholdsEntries();

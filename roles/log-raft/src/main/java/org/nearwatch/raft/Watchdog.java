@@ -43,7 +43,7 @@ final class Watchdog {
   /** Questions come every 250 ms. A longer gap was a pause, and blames nobody. */
   private static final long LONGEST_QUESTION_MILLIS = 400;
 
-  private final Spell idle = new Spell(LONGEST_POLL_MILLIS);
+  private final ConditionTimer idle = new ConditionTimer(LONGEST_POLL_MILLIS);
   private final Cure restart = new Cure(RESTART_MILLIS, LONGEST_POLL_MILLIS);
   private final Map<String, Cure> handOvers = new HashMap<>();
   private long applied = -1;
@@ -73,14 +73,14 @@ final class Watchdog {
 
   private static final class Cure {
     private final long patienceMillis;
-    private final Spell wanted;
-    private final Spell well;
+    private final ConditionTimer wanted;
+    private final ConditionTimer well;
     private int tries;
 
     Cure(long patienceMillis, long longestStepMillis) {
       this.patienceMillis = patienceMillis;
-      wanted = new Spell(longestStepMillis);
-      well = new Spell(longestStepMillis);
+      wanted = new ConditionTimer(longestStepMillis);
+      well = new ConditionTimer(longestStepMillis);
     }
 
     boolean isDue(boolean starved, boolean possible, long nowMillis) {

@@ -23,6 +23,7 @@ import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.thirdparty.com.google.common.util.concurrent.Uninterruptibles;
 import org.apache.ratis.thirdparty.io.grpc.ConnectivityState;
 import org.apache.ratis.util.AwaitToRun;
+import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.Timestamp;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.log.LogPoint;
@@ -169,6 +170,12 @@ final class Innards {
       }
       return isLeader();
     }
+  }
+
+  /** Whether a silence would have it stand, by either timer. */
+  boolean mayStand() {
+    return division.getInfo().getLifeCycleState() != LifeCycle.State.STARTING
+        || role("followerState") != null;
   }
 
   boolean isLeader() {
@@ -325,6 +332,8 @@ final class Innards {
   /** Closes the Raft log, and has the server's stop hang until {@code freed} is done. */
   void hangNextStop(CompletableFuture<?> freed) throws ReflectiveOperationException, IOException {
     ((Executor) follow(host, "node consensus control")).execute(freed::join);
+    // Closing the log would unlock the folder, in a race with the Ratis that has met it closed.
+    division.getRaftStorage().close();
     division.getRaftLog().close();
   }
 

@@ -35,7 +35,7 @@ class NewcomersTest {
   }
 
   @Test
-  void aPeerVotesThoughNoLeaderHasToldItThatItHasJoined() throws IOException {
+  void aPeerVotesThoughNoLeaderHasToldItThatItHasJoined() throws Exception {
     try (RealLog log = RealLog.ofFive(root)) {
       log.startListingThree(0, 1, 2);
       log.awaitReady(0, 1, 2);
@@ -49,6 +49,13 @@ class NewcomersTest {
       try (PlayedLeader candidate = new PlayedLeader(members.getLast(), voter, TERM)) {
         assertThat(candidate.canvass(LONGER, /* preVote= */ true)).isTrue();
         assertThat(candidate.canvass(LONGER, /* preVote= */ false)).isTrue();
+        assertThat(new Innards(log.host(3)).mayStand()).as("though it is no member").isFalse();
+      }
+      try (PlayedLeader rival = new PlayedLeader(members.get(1), voter, TERM)) {
+        assertThat(rival.canvass(LONGER, /* preVote= */ false)).as("in the same term").isFalse();
+      }
+      try (PlayedLeader next = new PlayedLeader(members.get(1), voter, TERM + 1)) {
+        assertThat(next.canvass(LONGER, /* preVote= */ false)).as("in the next round").isTrue();
       }
     }
   }

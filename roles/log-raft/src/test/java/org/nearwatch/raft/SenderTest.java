@@ -7,6 +7,7 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.apache.ratis.grpc.server.GrpcLogAppender;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LogAppender;
@@ -61,6 +62,27 @@ class SenderTest {
       assertThat(log.tryWrite(List.of(Samples.post("too soon"))))
           .extracting(Outcome::status)
           .containsExactly(Outcome.Status.UNKNOWN);
+    }
+  }
+
+  /** Each turn of a sender's loop takes a call id, and a heartbeat is due every 50 ms. */
+  @Test
+  void theSenderToAFollowerThatIsAwayRestsBetweenHeartbeats() throws Exception {
+    try (RealLog log = new RealLog(root)) {
+      log.start(0, 1, 2);
+      int leader = log.pinLeader();
+      LogAppender sender = new Innards(log.host(leader)).sender((leader + 1) % 3);
+      log.stop((leader + 1) % 3);
+      log.write(1);
+      LongSupplier silence = () -> sender.getFollower().getLastRpcResponseTime().elapsedTimeMs();
+      log.await("entries to be withheld", () -> silence.getAsLong() > Elections.PATIENCE_MILLIS);
+
+      long since = silence.getAsLong();
+      long turns = sender.getCallId();
+      log.await("a second to pass", () -> silence.getAsLong() > since + 1000);
+      turns = sender.getCallId() - turns;
+
+      assertThat(turns).isLessThan(silence.getAsLong() - since);
     }
   }
 

@@ -19,7 +19,9 @@ class LeapClockTest {
         .isGreaterThan(positionAfterLeap(NOW_MILLIS, 0));
   }
 
-  /** With neither, the node cannot tell this leap from the first; see docs/guarantees.md. */
+  /**
+   * With neither, the node cannot tell this leap from the first; see docs/reference/guarantees.md.
+   */
   @Test
   void aClockThatWasSetBackNeedsAWitness() {
     long first = positionAfterLeap(NOW_MILLIS, 0);

@@ -31,7 +31,7 @@ class SharedDamageTest {
   private final List<NodeSpec> followers =
       log.specs().stream().filter(node -> !node.equals(leader)).toList();
 
-  /** No rule could tell this from one fault in the third node; see docs/guarantees.md. */
+  /** No rule could tell this from one fault in the third node; see docs/reference/guarantees.md. */
   @Test
   void aSoundFeedThatTwoNodesWithOneForkOutvoteIsKeptWhole() throws IOException {
     log.append(posts("a", 3));

@@ -3,6 +3,7 @@ package org.nearwatch.matcher;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.cluster.TimeSheet;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.record.RecordBatch;
@@ -20,8 +21,8 @@ final class EngineWork {
 
   private static final int TESTS_A_CHANGE = 50;
 
-  /** Engines that took less than a quarter of a tick are not worth waking other threads for. */
-  private static final long CREW_NANOS = 5_000_000;
+  /** Engines that took less than an eighth of a tick are not worth waking other threads for. */
+  private static final long CREW_NANOS = 2_500_000;
 
   private final Loop loop;
   private final Crew crew;
@@ -127,6 +128,9 @@ final class EngineWork {
   }
 
   void report(NodeStatus.Builder status) {
+    if (loop.hands().count() > 1) {
+      status.figure(Signal.ENGINE_THREADS, loop.hands().count());
+    }
     status
         .figure("posts_received_total", postsReceived)
         .figure("probes_total", probes)

@@ -35,8 +35,9 @@ import org.nearwatch.matcher.disk.BodyStore;
 import org.nearwatch.matcher.disk.FeedMark;
 import org.nearwatch.matcher.disk.Provenance;
 import org.nearwatch.matcher.disk.Storage;
-import org.nearwatch.matcher.disk.Tips;
+import org.nearwatch.matcher.disk.StretchEnds;
 import org.nearwatch.matcher.mending.BodyMender;
+import org.nearwatch.matcher.rebuild.RebuildHost;
 import org.nearwatch.matcher.refill.Borrower;
 import org.nearwatch.matcher.refill.ExpiryWitnesses;
 import org.nearwatch.matcher.refill.LongPosts;
@@ -44,7 +45,7 @@ import org.nearwatch.matcher.refill.RefillWiring;
 import org.nearwatch.matcher.refill.StorePast;
 import org.nearwatch.matcher.room.RoomMeter;
 import org.nearwatch.matcher.room.Unloader;
-import org.nearwatch.matcher.sleep.Bedtime;
+import org.nearwatch.matcher.sleep.SleepWriter;
 import org.nearwatch.matcher.storeless.LastCopies;
 import org.nearwatch.placement.LoadMeter;
 import org.nearwatch.routing.RouteClient;
@@ -54,7 +55,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs the copies: each step of the feed goes to the engines, the body store and the watchers. */
-public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
+final class Matching implements RouteClient.Listener, LoadMeter.Copies, RebuildHost {
   private static final Logger LOG = LoggerFactory.getLogger(Matching.class);
 
   /** A copy that has caught up is served this much later at most: small beside the 2 s promised. */
@@ -83,7 +84,7 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   private final RefillWiring refills;
   private final LastCopies lastCopies;
   private final FeedMark feedMark;
-  private final Tips tips;
+  private final StretchEnds stretchEnds;
   private final Copies copies;
   private final Runnable changed;
   private final RouteClient routes;
@@ -109,7 +110,7 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   private final Map<Integer, Long> retiredAt = new HashMap<>();
 
   /** Null unless the cluster has a store. */
-  private @Nullable Bedtime bedtime;
+  private @Nullable SleepWriter sleepWriter;
 
   private long planPosition;
   private int shards;
@@ -137,7 +138,7 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     sheet = new TimeSheet(loop);
     bodies = storage.bodies();
     feedMark = storage.feedMark();
-    tips = storage.tips();
+    stretchEnds = storage.stretchEnds();
     this.copies = copies;
     this.changed = changed;
     this.room = room;
@@ -180,7 +181,7 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     loop.every(REVIEW_MILLIS, this::review);
   }
 
-  /** One with links of its own. */
+  @Override
   public StoreClient newStoreClient(long patienceMillis) {
     return new StoreClient(env, patienceMillis, provenance::runs);
   }
@@ -198,12 +199,13 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     expiries.follow(plan);
     mender.follow(plan);
     if (!refills.hasBegun() && plan.hasStore()) {
-      bedtime = new Bedtime(env, cluster, plan, this::running, routes::isSource, changes::isRead);
+      sleepWriter =
+          new SleepWriter(env, cluster, plan, this::running, routes::isSource, changes::isRead);
       refills.begin(running());
     }
     refills.follow(plan);
-    if (bedtime != null) {
-      bedtime.follow(plan);
+    if (sleepWriter != null) {
+      sleepWriter.follow(plan);
     }
   }
 
@@ -234,8 +236,8 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
       copy.storedAtBasis = bodies.storedBytes();
     }
     routes.open(copy.group, copy.position, copy.exactAt, engine);
-    if (bedtime != null) {
-      bedtime.add(copy);
+    if (sleepWriter != null) {
+      sleepWriter.add(copy);
     }
     refills.add(copy);
     unloader.makeRoom();
@@ -249,8 +251,8 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
       delivery.remove(copy.group);
       meter.remove(copy.group);
       refills.remove(copy.group);
-      if (bedtime != null) {
-        bedtime.remove(copy.group);
+      if (sleepWriter != null) {
+        sleepWriter.remove(copy.group);
       }
     }
     copy.offered = false;
@@ -296,7 +298,7 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     unloader.afterStep(records);
   }
 
-  /** Stores the records that engines may name, once they have applied the batch. */
+  @Override
   public void storeBodies(RecordBatch batch) {
     for (int i = 0; i < batch.size(); i++) {
       if (batch.isKept(i) && Records.isLong(batch.array(i), batch.offset(i))) {
@@ -330,7 +332,6 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     return copies.all().stream().anyMatch(copy -> copy.state == Copy.State.FORMING);
   }
 
-  /** Whether the disk must catch up before more bodies are stored. */
   @Override
   public boolean isHeld() {
     return bodies.unwrittenBytes() > maxUnwrittenBytes || shortOfDisk.getAsBoolean();
@@ -352,7 +353,7 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     copy.position = step.position();
     copy.steppedAtMillis = loop.nowMillis();
     FeedMark.Point reached = new FeedMark.Point(step.position(), step.checksum());
-    tips.step(requireNonNull(copy.lastStep), reached, step.run());
+    stretchEnds.step(requireNonNull(copy.lastStep), reached, step.run());
     copy.lastStep = reached;
     copy.witness = copy.witness == null ? copy.lastStep : copy.witness;
   }
@@ -408,8 +409,9 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     return retiredAt.containsKey(group);
   }
 
-  public Tips tips() {
-    return tips;
+  @Override
+  public StretchEnds stretchEnds() {
+    return stretchEnds;
   }
 
   RefillWiring refills() {
@@ -469,6 +471,7 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     return room.hasHeapLeft();
   }
 
+  @Override
   public boolean isOverfull() {
     return room.spareBytes() < 0;
   }
@@ -481,6 +484,7 @@ public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     return unloader.isOverdue(copy);
   }
 
+  @Override
   public void onOverflow(int group) {
     unloader.onOverflow(group);
   }

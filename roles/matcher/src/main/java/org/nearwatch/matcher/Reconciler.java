@@ -22,6 +22,7 @@ import org.nearwatch.matcher.disk.Claims;
 import org.nearwatch.matcher.disk.GroupCheckpoint;
 import org.nearwatch.matcher.disk.Storage;
 import org.nearwatch.matcher.rebuild.Rebuilder;
+import org.nearwatch.matcher.saving.Reclaimer;
 import org.nearwatch.matcher.storeless.LastCopies;
 import org.nearwatch.matcher.transfer.GroupFetcher;
 import org.nearwatch.replica.Handover;
@@ -46,7 +47,7 @@ import org.slf4j.LoggerFactory;
  * <p>With a store, a copy is only a cache. One that is in any doubt is dropped at once. If no
  * matcher has the group then, the planner has it rebuilt.
  */
-public final class Reconciler implements GroupFetcher.Listener, Handover.Listener {
+final class Reconciler implements GroupFetcher.Listener, Handover.Listener, Reclaimer.Claimant {
   private static final Logger LOG = LoggerFactory.getLogger(Reconciler.class);
 
   /** As often as a matcher reports, so a pass that finds something is soon known. */
@@ -125,10 +126,12 @@ public final class Reconciler implements GroupFetcher.Listener, Handover.Listene
                     && !heard.losses().isLost(each.planPosition()));
   }
 
+  @Override
   public boolean hasPlan() {
     return hasPlan;
   }
 
+  @Override
   public Plan plan() {
     return plan;
   }
@@ -181,6 +184,7 @@ public final class Reconciler implements GroupFetcher.Listener, Handover.Listene
   }
 
   /** The bodies that copies and rebuilds need beyond those that checkpoints name. */
+  @Override
   public Claims claims() {
     return new Claims(
         copies.aheadOfBasis().stream()

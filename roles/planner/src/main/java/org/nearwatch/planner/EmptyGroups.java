@@ -3,6 +3,7 @@ package org.nearwatch.planner;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.plan.Branch;
 import org.nearwatch.core.plan.Split;
 import org.nearwatch.core.plan.Step;
@@ -41,7 +42,7 @@ final class EmptyGroups {
     return Math.max(2 * matchers, Math.clamp(2L * matchers * matchers, 4, 192));
   }
 
-  /** Adds lane 0 if there is none, and spare lanes until there is one on about every matcher. */
+  /** Adds lane 0 if there is none, and spare lanes until about every matcher has its part. */
   static void addMissing(Layout layout) {
     new EmptyGroups(layout).addLanes();
   }
@@ -56,9 +57,18 @@ final class EmptyGroups {
       lanes++;
     }
     matchers.forEach(matcher -> dealt[matcher.index] = matcher.laneCopies);
-    for (; lanes <= Math.min(MAX_LANES, matchers.size() / layout.copies); lanes++) {
+    for (; lanes <= Math.min(MAX_LANES, lanesEach() * matchers.size() / layout.copies); lanes++) {
       addLane(new Branch.Leaf(layout.newGroupId()));
     }
+  }
+
+  /**
+   * With a store, a lane is most of its matcher's work in a surge, and it is one engine, which no
+   * threads can share. See journal/matcher-surge.md.
+   */
+  private int lanesEach() {
+    boolean hasStore = !layout.plan.withRole(Role.STORE).isEmpty();
+    return hasStore && matchers.stream().allMatch(matcher -> matcher.hasCrew) ? 2 : 1;
   }
 
   private void addLane(Branch root) {

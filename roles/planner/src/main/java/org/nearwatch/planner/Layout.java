@@ -190,6 +190,7 @@ final class Layout {
         matcher.slowness = book.handicap(matcher.name);
         matcher.core = report.core();
         matcher.roomBytes = report.roomBytes();
+        matcher.leastRoomBytes = book.leastRoomBytes(matcher.name);
       }
       matchers.add(matcher);
       matchersByName.put(matcher.name, matcher);

@@ -41,6 +41,7 @@ final class Liveness {
   private final Map<String, Long> unreachedSince = new HashMap<>();
   private final Set<String> seenUp = new HashSet<>();
   private final Set<String> diskFailing = new HashSet<>();
+  private final Set<String> crewed = new HashSet<>();
   private long now = Long.MIN_VALUE / 2;
   private long lastOutage = Long.MIN_VALUE / 2;
   private long oldestPosition = Long.MAX_VALUE;
@@ -72,6 +73,15 @@ final class Liveness {
         diskFailing.add(name);
       }
     }
+    crewed.clear();
+    roster
+        .sightings()
+        .forEach(
+            (name, sighting) -> {
+              if (sighting.status().get(Signal.ENGINE_THREADS) > 1) {
+                crewed.add(name);
+              }
+            });
     if (2 * matchers.stream().filter(each -> !isUp(each.name())).count() > matchers.size()) {
       lastOutage = now;
     }
@@ -141,6 +151,11 @@ final class Liveness {
   /** Whether a matcher or a store node last said that its disk takes no writes. */
   boolean isDiskFailing(String name) {
     return diskFailing.contains(name);
+  }
+
+  /** Whether a matcher can run two engines at once. */
+  boolean hasCrew(String matcher) {
+    return crewed.contains(matcher);
   }
 
   /** Some log node has the feed after this position; the greatest long if none has said. */

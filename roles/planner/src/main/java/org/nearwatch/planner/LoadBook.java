@@ -1,5 +1,7 @@
 package org.nearwatch.planner;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
@@ -60,6 +62,7 @@ final class LoadBook {
   private final Map<String, Filed> reports = new HashMap<>();
   private final Int2ObjectOpenHashMap<Estimate> estimates = new Int2ObjectOpenHashMap<>();
   private final Map<String, Double> slowness = new HashMap<>();
+  private final Map<String, LeastRoom> leastRooms = new HashMap<>();
   final MatcherStrain strain = new MatcherStrain();
   private final CostFit fit = new CostFit();
 
@@ -73,6 +76,7 @@ final class LoadBook {
     Int2ObjectOpenHashMap<CopyReport> copies = new Int2ObjectOpenHashMap<>();
     report.copies().forEach(copy -> copies.put(copy.group(), copy));
     reports.put(matcher, new Filed(report, copies, nowMillis));
+    leastRooms.merge(matcher, new LeastRoom(report.roomBytes(), nowMillis), LeastRoom::then);
     report.matching().forEach(group -> fit.addGroup(group.done(), group.cpuSeconds()));
     if (report.overhead().done().get(CostCause.MATCHER) > 0) {
       double before = slowness.getOrDefault(matcher, 1.0);
@@ -84,6 +88,7 @@ final class LoadBook {
 
   void forget(String matcher) {
     reports.remove(matcher);
+    leastRooms.remove(matcher);
   }
 
   /** Refits the prices and brings the estimates up to date, once for each round. */
@@ -92,6 +97,7 @@ final class LoadBook {
     now = nowMillis;
     reports.values().removeIf(filed -> now - filed.at() > STALE_MILLIS);
     slowness.keySet().retainAll(plan.members().keySet());
+    leastRooms.keySet().retainAll(reports.keySet());
     estimates.keySet().removeIf((int group) -> !plan.groups().containsKey(group));
     for (Group group : plan.groups().values()) {
       CopyReport best = null;
@@ -141,6 +147,11 @@ final class LoadBook {
     Work all = new Work();
     estimates.values().forEach(estimate -> all.add(estimate.forecast(), 1));
     return model.withProportionsTrusted(timeWeight, all);
+  }
+
+  /** Of a matcher that has a {@link #report}. */
+  long leastRoomBytes(String matcher) {
+    return requireNonNull(leastRooms.get(matcher)).bytes();
   }
 
   CostModel model() {

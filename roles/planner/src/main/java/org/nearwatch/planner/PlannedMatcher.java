@@ -39,6 +39,9 @@ final class PlannedMatcher {
    */
   final boolean leaving;
 
+  /** It can run two engines at once. */
+  final boolean hasCrew;
+
   final List<PlannedGroup> groups = new ArrayList<>();
 
   boolean reporting;
@@ -66,6 +69,10 @@ final class PlannedMatcher {
   double core = 1;
 
   long roomBytes = Long.MAX_VALUE;
+
+  /** See {@link LeastRoom}. */
+  long leastRoomBytes = Long.MAX_VALUE;
+
   double load;
 
   /** The load at which its machine would be as busy as the others. */
@@ -89,6 +96,7 @@ final class PlannedMatcher {
     name = member.name();
     draining = member.draining();
     unreached = liveness.isUnreached(name);
+    hasCrew = liveness.hasCrew(name);
     leaving = isShunned() && Spread.needing(plan, member).isEmpty();
   }
 

@@ -27,12 +27,6 @@ final class Score {
   /** A full matcher stops subscribes, so this soon outweighs any imbalance of work. */
   private static final double FULL_WEIGHT = 20;
 
-  /**
-   * Room wavers with each checkpoint, so a nearly full receiver counts as this much fuller. Without
-   * that, matchers that are all nearly full pass groups round for ever.
-   */
-  private static final double ROOM_DOUBT = 0.03;
-
   /** A move is scored as if its group were this much larger, so that no error makes it a loss. */
   private static final double CAUTION = 4 / 3.0;
 
@@ -49,30 +43,39 @@ final class Score {
   }
 
   static double memory(Layout layout, PlannedMatcher matcher, long moreBytes) {
-    double usual = Math.max(1, Math.max(layout.meanBytes, SLIGHT * matcher.roomBytes));
-    return BULKY_WEIGHT * Math.max(0, (matcher.bytes + moreBytes) / usual - BULKY)
-        + FULL_WEIGHT * Math.max(0, matcher.fullness(moreBytes) - FULL);
+    return memory(layout, matcher.bytes + moreBytes, matcher.roomBytes);
+  }
+
+  private static double memory(Layout layout, long bytes, long roomBytes) {
+    double usual = Math.max(1, Math.max(layout.meanBytes, SLIGHT * roomBytes));
+    return BULKY_WEIGHT * Math.max(0, bytes / usual - BULKY)
+        + FULL_WEIGHT * Math.max(0, bytes / (double) Math.max(1, roomBytes) - FULL);
   }
 
   /** Whether the matcher can take the group at no cost in memory. */
   static boolean isRoomy(Layout layout, PlannedMatcher matcher, PlannedGroup group) {
-    return memory(layout, matcher, group.bytes()) == 0;
+    return memory(layout, matcher.bytes + group.bytes(), matcher.leastRoomBytes) == 0;
   }
 
-  /** By how much moving the copy would lower the score. */
+  /**
+   * By how much moving the copy would lower the score. The receiver counts with its {@link
+   * LeastRoom}, so a move for memory is still a gain when that comes round again.
+   */
   static double gain(Layout layout, PlannedGroup group, PlannedMatcher from, PlannedMatcher to) {
     double least = layout.grain * LEAST_LOAD_A_BULK * group.bulk();
     double load = group.load < least ? 0 : CAUTION * group.load;
     long bytes = (long) (CAUTION * group.bytes());
-    long doubt = to.fullness(bytes) + ROOM_DOUBT > FULL ? (long) (ROOM_DOUBT * to.roomBytes) : 0;
-    double relief = of(layout, from, 0, 0) - of(layout, from, -load, -bytes);
-    double burden = of(layout, to, load, doubt + bytes) - of(layout, to, 0, doubt);
+    double relief =
+        of(layout, from, 0, 0, from.roomBytes) - of(layout, from, -load, -bytes, from.roomBytes);
+    double burden =
+        of(layout, to, load, bytes, to.leastRoomBytes) - of(layout, to, 0, 0, to.leastRoomBytes);
     return (relief - burden) / CAUTION;
   }
 
-  private static double of(Layout layout, PlannedMatcher matcher, double moreLoad, long moreBytes) {
+  private static double of(
+      Layout layout, PlannedMatcher matcher, double moreLoad, long moreBytes, long roomBytes) {
     double work = work(layout, matcher, moreLoad);
-    double memory = memory(layout, matcher, moreBytes);
+    double memory = memory(layout, matcher.bytes + moreBytes, roomBytes);
     return work * work + memory * memory;
   }
 

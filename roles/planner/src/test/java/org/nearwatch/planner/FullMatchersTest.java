@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.plan.Step;
-import org.nearwatch.testkit.KnownBug;
 
 /** Fourteen matchers with a steady load, whose room follows the free space of their disks. */
 class FullMatchersTest {
@@ -27,9 +26,6 @@ class FullMatchersTest {
   }
 
   @Test
-  @KnownBug(
-      value = "nearly full matchers pass groups round while their room wavers",
-      failsWith = "[groups that moved again and again for memory] Expecting empty but was")
   void matchersAtNineTenthsOfARoomThatWaversComeToRest() {
     List<Step.AddCopy> moves = lateMoves(0.9, WAVER);
 

@@ -147,6 +147,22 @@ class RepairTest {
   }
 
   @Test
+  void withAStoreEachMatcherGetsASecondLaneOnceAllHaveThreadsForIt() {
+    Rig rig = new Rig(4, 4, 2);
+    rig.join("store", Role.STORE, "its-own");
+    rig.restartPlanners();
+    rig.crewed.addAll(List.of("m0", "m1", "m2"));
+    rig.run(30);
+    assertOneLaneEach(rig);
+
+    rig.crewed.add("m3");
+    rig.run(30);
+    assertThat(rig.plan.lanes().stream().skip(1).flatMap(lane -> lane.groups().stream()))
+        .flatMap(group -> rig.plan.groups().get(group).matchers())
+        .containsExactlyInAnyOrder("m0", "m0", "m1", "m1", "m2", "m2", "m3", "m3");
+  }
+
+  @Test
   void oneMatcherHasOneCopyUntilAnotherJoins() {
     Rig rig = new Rig(1, 1, 1);
     rig.run(3);

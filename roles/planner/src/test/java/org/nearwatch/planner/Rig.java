@@ -58,6 +58,7 @@ final class Rig {
 
   final Set<String> neverDurable = new HashSet<>();
   final Set<String> diskFailing = new HashSet<>();
+  final Set<String> crewed = new HashSet<>();
   final Set<String> neverLive = new HashSet<>();
   final Set<String> behind = new HashSet<>();
   final Set<String> furtherBehind = new HashSet<>();
@@ -169,6 +170,7 @@ final class Rig {
                   Signal.CPU_SECONDS_TOTAL,
                   cpuSeconds.merge(node.name(), use(node) * ROUND_MILLIS / 1e3, Double::sum))
               .figure(Signal.DISK_FAILING, diskFailing.contains(node.name()) ? 1 : 0)
+              .figure(Signal.ENGINE_THREADS, crewed.contains(node.name()) ? 2 : 1)
               .ready(plan.hasStore())
               .leader(node.name().equals("log0"))
               .position(Math.max(0, now - lagMillis(node.name())))

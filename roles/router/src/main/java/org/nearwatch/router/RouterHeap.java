@@ -7,9 +7,11 @@ import org.nearwatch.core.cluster.RoleHeap;
  * How a router divides its heap. The table may take half. It can outgrow that with no subscribe, as
  * when groups are split, and then the kept ticks give way. The rest is for the tick in hand,
  * summaries that are being gathered, messages and garbage.
+ *
+ * @param isShared whether it is a part of a single server's heap, whose spare room all roles use
  */
-record RouterHeap(long bytes) {
-  static final RouterHeap OWN = new RouterHeap(RoleHeap.bytes(Role.ROUTER));
+record RouterHeap(long bytes, boolean isShared) {
+  static final RouterHeap OWN = new RouterHeap(RoleHeap.bytes(Role.ROUTER), RoleHeap.isShared());
 
   /** The table and the kept ticks together. */
   private static final double HELD = 0.6;
@@ -57,6 +59,7 @@ record RouterHeap(long bytes) {
   }
 
   private long atMost(double share) {
-    return Math.min((long) (share * (double) bytes), Math.max(bytes / 8, bytes - WORKING_BYTES));
+    long spare = isShared ? bytes : Math.max(bytes / 8, bytes - WORKING_BYTES);
+    return Math.min((long) (share * (double) bytes), spare);
   }
 }

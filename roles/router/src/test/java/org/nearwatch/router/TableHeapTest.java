@@ -36,7 +36,7 @@ class TableHeapTest {
     int slot = table.takeSlot();
     long before = usedHeap();
 
-    table.gather(true, new RouterHeap(128 << 20));
+    table.gather(true, new RouterHeap(128 << 20, /* isShared= */ false));
     for (int i = 0; i < 2_000_000; i++) {
       table.put(slot, i % 100, Box.EVERYWHERE);
     }

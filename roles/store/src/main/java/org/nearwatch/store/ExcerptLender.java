@@ -9,11 +9,11 @@ import org.nearwatch.core.io.LinkHandler;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.store.index.DamagedSegments;
 import org.nearwatch.store.index.Excerpt;
 import org.nearwatch.store.index.Image;
 import org.nearwatch.store.index.SegmentFile;
 import org.nearwatch.store.index.Stretches;
-import org.nearwatch.store.index.Wreck;
 
 /**
  * Gives another store node what a checkpoint here has at some positions, however damaged it is
@@ -57,8 +57,8 @@ record ExcerptLender(Env env, Map<Integer, ShardCopy> copies) implements LinkHan
     List<SegmentFile> files = own.image().files();
     copy.shelf.hold(files);
     // A copy that is too old to be mended has no other way to give what only a correction reads.
-    Wreck wreck = own.wreck(env.disk());
-    Wreck best = copy.leastPosition() > own.position() ? wreck.corrected() : wreck;
+    DamagedSegments wreck = own.wreck(env.disk());
+    DamagedSegments best = copy.leastPosition() > own.position() ? wreck.corrected() : wreck;
     env.loop()
         .offloadChore(
             () -> best.excerpt(wanted),

@@ -9,12 +9,11 @@ import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.History;
-import org.nearwatch.replica.Frames;
 import org.nearwatch.replica.MarkFile;
 import org.nearwatch.replica.Space;
 import org.nearwatch.store.index.Blanks;
+import org.nearwatch.store.index.DamagedSegments;
 import org.nearwatch.store.index.Image;
-import org.nearwatch.store.index.Wreck;
 
 /**
  * A durable state of one shard: the result of the feed up to a position.
@@ -39,8 +38,8 @@ record ShardCheckpoint(
     return new ShardCheckpoint(shard, position, checksum, trail, ancestry, other);
   }
 
-  Wreck wreck(Disk disk) {
-    return new Wreck(disk, image, position, /* corrects= */ false);
+  DamagedSegments wreck(Disk disk) {
+    return new DamagedSegments(disk, image, position, /* corrects= */ false);
   }
 
   /** Whether a copy is in this state, if it has come to a position with this checksum and trail. */
@@ -106,22 +105,12 @@ record ShardCheckpoint(
   /** It blocks. */
   static ShardCheckpoint load(int shard, Disk disk, String name) throws IOException {
     try (DiskFile file = disk.open(name)) {
-      WireReader in = eitherFrame(file);
+      WireReader in = TwinFrames.read(file);
       FORMAT.expect(in);
       ShardCheckpoint read = read(shard, in);
       return in.hasMore() ? read.with(read.image.with(Blanks.read(in))) : read;
     } catch (MalformedException e) {
       throw new IOException(name + " is damaged: " + e.getMessage(), e);
-    }
-  }
-
-  private static WireReader eitherFrame(DiskFile file) throws IOException {
-    try {
-      WireReader first = Frames.read(file, 0);
-      // A sector of zeros reads as an empty frame.
-      return first.hasMore() ? first : Frames.read(file, file.size() / 2);
-    } catch (IOException | MalformedException _) {
-      return Frames.read(file, file.size() / 2);
     }
   }
 }

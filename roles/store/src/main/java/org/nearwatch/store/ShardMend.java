@@ -18,12 +18,12 @@ import org.nearwatch.feed.History;
 import org.nearwatch.storage.Stored;
 import org.nearwatch.store.index.Blanks;
 import org.nearwatch.store.index.Contents;
+import org.nearwatch.store.index.DamagedSegments;
 import org.nearwatch.store.index.Excerpt;
 import org.nearwatch.store.index.Image;
 import org.nearwatch.store.index.Patch;
 import org.nearwatch.store.index.Scar;
 import org.nearwatch.store.index.SegmentFile;
-import org.nearwatch.store.index.Wreck;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,7 +57,7 @@ final class ShardMend {
   private final ShardCopy copy;
   private final ShardCheckpoint from;
   private final Losses losses;
-  private final Wreck wreck;
+  private final DamagedSegments wreck;
   private final List<Address> lenders;
   private final FeedLoan.Source feed;
   private final Consumer<Result> done;

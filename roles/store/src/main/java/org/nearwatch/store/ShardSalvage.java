@@ -7,11 +7,11 @@ import java.util.List;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.record.Terms;
 import org.nearwatch.core.wire.FormatLevel;
+import org.nearwatch.store.index.DamagedSegments;
 import org.nearwatch.store.index.Image;
 import org.nearwatch.store.index.Patch;
 import org.nearwatch.store.index.SegmentFile;
 import org.nearwatch.store.index.Stretches;
-import org.nearwatch.store.index.Wreck;
 
 /**
  * Makes a backup's shard sound, without the records that it lacks. A restored cluster is another
@@ -25,7 +25,7 @@ public final class ShardSalvage {
   public record Result(List<String> files, Stretches leftOut) {}
 
   private final ShardCheckpoint checkpoint;
-  private final Wreck wreck;
+  private final DamagedSegments wreck;
 
   /** The segments that have a bad block. */
   private final BitSet remade = new BitSet();

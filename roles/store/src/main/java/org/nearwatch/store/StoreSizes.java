@@ -8,10 +8,18 @@ package org.nearwatch.store;
  * @param largestSegmentBytes a merge may need two fifths of this as heap
  * @param keepRemovedMillis for a matcher that is behind, and asks for a body that it has just moved
  *     up
+ * @param keepFewRemovedMillis the same while they are few, so that the past reaches back to a
+ *     reader who resumes after a sleep. See journal/reading-sleepers.md
  */
 public record StoreSizes(
-    long tailBytes, long tailsBytes, long largestSegmentBytes, long keepRemovedMillis) {
+    long tailBytes,
+    long tailsBytes,
+    long largestSegmentBytes,
+    long keepRemovedMillis,
+    long keepFewRemovedMillis) {
   private static final long KEEP_REMOVED_MILLIS = 60_000;
+
+  private static final long KEEP_FEW_REMOVED_MILLIS = 6 * 3_600_000;
 
   private static final long USUAL_TAIL_BYTES = 24 << 20;
 
@@ -21,9 +29,9 @@ public record StoreSizes(
   /** A copy stops reading the feed while so many tails wait for the disk. */
   static final int WAITING_TAILS = 3;
 
-  /** With tails that do not grow. */
+  /** With tails that do not grow, and one time for removed records, however few. */
   public StoreSizes(long tailBytes, long largestSegmentBytes, long keepRemovedMillis) {
-    this(tailBytes, 0, largestSegmentBytes, keepRemovedMillis);
+    this(tailBytes, 0, largestSegmentBytes, keepRemovedMillis, keepRemovedMillis);
   }
 
   /** One of so many copies is checkpointed once this much is on the heap alone. */
@@ -43,6 +51,7 @@ public record StoreSizes(
         Math.min(USUAL_TAIL_BYTES, tailsBytes / shards),
         tailsBytes,
         Math.min(1 << 30, heapBytes / 8 * 5 / 2),
-        KEEP_REMOVED_MILLIS);
+        KEEP_REMOVED_MILLIS,
+        KEEP_FEW_REMOVED_MILLIS);
   }
 }

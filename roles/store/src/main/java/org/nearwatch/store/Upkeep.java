@@ -41,6 +41,8 @@ final class Upkeep {
   private long saveAtMillis;
   private long retryAtMillis;
   private long ageAtMillis;
+  private long agedAtMillis;
+  private long ageings;
   private boolean saving;
   private boolean unsavedMerge;
   private boolean mergeMayBeDue = true;
@@ -152,9 +154,9 @@ final class Upkeep {
   void run(long position, int checksum, LeapTrail trail, Ancestry ancestry) {
     long now = loop.nowMillis();
     if (now >= ageAtMillis) {
-      contents.age();
-      mergeMayBeDue = true;
       ageAtMillis = now + shop.keepRemovedMillis();
+      ageIfDue(now);
+      mergeMayBeDue = true;
     }
     boolean due =
         unsavedMerge
@@ -170,6 +172,17 @@ final class Upkeep {
     }
     if (!scrubbing && now >= scrubAtMillis) {
       scrub();
+    }
+  }
+
+  /** What was loaded as removed leaves soon, or a node that often restarts would never erase. */
+  private void ageIfDue(long nowMillis) {
+    if (ageings < 2
+        || ageAtMillis >= agedAtMillis + shop.keepFewRemovedMillis()
+        || !contents.keepsFewRemoved()) {
+      contents.age();
+      ageings++;
+      agedAtMillis = nowMillis;
     }
   }
 

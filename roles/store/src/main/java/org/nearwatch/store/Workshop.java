@@ -64,6 +64,10 @@ final class Workshop {
     return Math.min(sizes.keepRemovedMillis(), erasure.stepMillis());
   }
 
+  long keepFewRemovedMillis() {
+    return Math.min(sizes.keepFewRemovedMillis(), erasure.stepMillis());
+  }
+
   private void measure() {
     if (!measuring) {
       measuring = true;

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.nearwatch.core.record.Renewal;
 import org.nearwatch.core.record.Terms;
@@ -147,6 +148,25 @@ class BlanksTest {
 
     rig.awaitWhole();
     rig.checkAlone("s0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.1, 0.9", "0.4, 0.6", "0, 0.75"})
+  void itServesAndErasesThoughEachHalfOfItsCheckpointIsDamaged(double one, double other)
+      throws IOException {
+    SimDisk disk = rig.machine("s0").disk();
+    byte[] file = disk.readAll(Shelf.checkpointName(0));
+    for (double share : new double[] {one, other}) {
+      for (int i = 0; i < 8; i++) {
+        file[(int) (share * file.length) + i] ^= (byte) 0x5a;
+      }
+    }
+    disk.writeAtomically(Shelf.checkpointName(0), file, file.length);
+    rig.start("s0");
+
+    rig.awaitWhole();
+    rig.checkAlone("s0");
+    assertErasedOnceRemoved();
   }
 
   @Test

@@ -26,13 +26,13 @@ import org.nearwatch.storage.Pins;
 import org.nearwatch.storage.Stored;
 import org.nearwatch.store.index.Contents;
 import org.nearwatch.store.index.DamageException;
+import org.nearwatch.store.index.DamagedSegments;
 import org.nearwatch.store.index.Image;
 import org.nearwatch.store.index.Patch;
 import org.nearwatch.store.index.Rewrite;
 import org.nearwatch.store.index.Scar;
 import org.nearwatch.store.index.SegmentFile;
 import org.nearwatch.store.index.Stretches;
-import org.nearwatch.store.index.Wreck;
 import org.nearwatch.testkit.SimDisk;
 
 /**
@@ -200,9 +200,9 @@ class DamagedIndexTest {
       }
       Contents contents = Contents.open(0, image, disk);
       write(contents, contents.dueMerge(1 << 20, _ -> true, List.of(scar)), disk);
-      var wreck = new Wreck(disk, contents.snapshot().image(), position, false);
+      var wreck = new DamagedSegments(disk, contents.snapshot().image(), position, false);
       Patch patch = wreck.patch(0, 0);
-      var lender = new Wreck(soundDisk, image, position, false);
+      var lender = new DamagedSegments(soundDisk, image, position, false);
       assertThat(patch.takeRecords(lender.excerpt(patch.wanted()).live(), _ -> true)).isTrue();
       Image grafted = new Image(0, 0, new long[0], List.of(wreck.grafted(0, patch)), 0);
       contents = Contents.open(0, grafted, disk);
@@ -283,7 +283,7 @@ class DamagedIndexTest {
 
   /** Null if the last line is lost, or all that names some doc. */
   private Scar scarOf(Image of, SimDisk disk) throws IOException {
-    var wreck = new Wreck(disk, of, position, /* corrects= */ false);
+    var wreck = new DamagedSegments(disk, of, position, /* corrects= */ false);
     Patch patch = wreck.patch(0, 0);
     return wreck.endIfOpens(0, 0).isEmpty() || !patch.namesAll()
         ? null

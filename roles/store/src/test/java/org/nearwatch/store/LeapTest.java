@@ -65,7 +65,7 @@ class LeapTest {
     SimDisk disk = rig.machine("s0").disk();
     disk.flipBit("shard-0", 20, 1);
     if (isSpareDamagedToo) {
-      disk.flipBit("shard-0", (int) disk.open("shard-0").size() - 1, 1);
+      disk.flipBit("shard-0", (int) disk.open("shard-0").size() / 2 + 20, 1);
     }
     rig.machine("s1").disk().delete("shard-1");
     rig.stores.keySet().forEach(rig::start);

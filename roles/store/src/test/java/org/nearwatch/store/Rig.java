@@ -81,6 +81,9 @@ final class Rig {
       Settings.DEFAULTS.with(Setting.STORE_SHARDS, SHARDS).with(Setting.CHECKPOINT_MILLIS, 2000);
   static final StoreSizes SMALL = new StoreSizes(16 << 10, 1 << 20, 600_000);
 
+  /** Of the store nodes that start from now on. */
+  StoreSizes sizes = SMALL;
+
   /** How a call has ended. */
   static final class Heard<T> implements StoreClient.Reply<T> {
     T answer;
@@ -339,7 +342,7 @@ final class Rig {
 
   void start(String store) {
     Env env = storesCanWrite ? machine(store).boot() : muted(machine(store).boot());
-    nodes.put(store, new StoreNode(env, spec, stores.get(store), PostSpeller.NONE, _ -> SMALL));
+    nodes.put(store, new StoreNode(env, spec, stores.get(store), PostSpeller.NONE, _ -> sizes));
     PresenceReporter.start(env, spec, stores.get(store), nodes.get(store));
   }
 

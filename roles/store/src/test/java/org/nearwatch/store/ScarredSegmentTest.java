@@ -24,11 +24,11 @@ import org.nearwatch.storage.Stored;
 import org.nearwatch.storage.StoredMatch;
 import org.nearwatch.store.index.Contents;
 import org.nearwatch.store.index.DamageException;
+import org.nearwatch.store.index.DamagedSegments;
 import org.nearwatch.store.index.Image;
 import org.nearwatch.store.index.Rewrite;
 import org.nearwatch.store.index.Scar;
 import org.nearwatch.store.index.Stretches;
-import org.nearwatch.store.index.Wreck;
 import org.nearwatch.testkit.Market;
 import org.nearwatch.testkit.MarketSearch;
 import org.nearwatch.testkit.SimDisk;
@@ -246,8 +246,8 @@ class ScarredSegmentTest {
     contents.writeAt(() -> level);
   }
 
-  private Wreck wreck() throws IOException {
-    return new Wreck(disk, save(), position, /* corrects= */ false);
+  private DamagedSegments wreck() throws IOException {
+    return new DamagedSegments(disk, save(), position, /* corrects= */ false);
   }
 
   private Scar scar() throws IOException {

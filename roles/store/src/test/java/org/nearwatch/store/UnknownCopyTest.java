@@ -190,7 +190,7 @@ class UnknownCopyTest {
     rig.machine(store).kill();
     SimDisk disk = rig.machine(store).disk();
     disk.flipBit("shard-0", 20, 1);
-    disk.flipBit("shard-0", (int) disk.open("shard-0").size() - 1, 1);
+    disk.flipBit("shard-0", (int) disk.open("shard-0").size() / 2 + 20, 1);
     rig.start(store);
   }
 }

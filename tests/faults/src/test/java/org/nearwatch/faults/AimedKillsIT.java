@@ -7,7 +7,6 @@ import org.junit.jupiter.api.Test;
 import org.nearwatch.faults.aim.Aim;
 import org.nearwatch.faults.aim.MachineProcesses;
 import org.nearwatch.faults.aim.Striker;
-import org.nearwatch.faults.history.RunHistory;
 
 /** Each kill is shown to have come while the work was unfinished, and is repeated otherwise. */
 class AimedKillsIT {
@@ -27,7 +26,7 @@ class AimedKillsIT {
         assertThat(striker.strike(aim)).as("a hit of %s", aim).isTrue();
       }
       load.assertPromisesKept();
-      assertThat(load.history.streams).noneMatch(RunHistory.Stream::broken);
+      load.assertNoStreamBroke();
     }
   }
 }

@@ -89,6 +89,17 @@ final class Load implements AutoCloseable {
                 >= 4 * EDITS_PER_SECOND);
   }
 
+  /** A failure names only the times, since the streams themselves are too large to print. */
+  void assertNoStreamBroke() {
+    assertThat(history.streams).isNotEmpty();
+    assertThat(
+            history.streams.stream()
+                .filter(RunHistory.Stream::broken)
+                .map(stream -> stream.gateway() + " at " + history.timeOfDay(stream.closedNanos())))
+        .as("broken streams, of which %d fell silent", history.silences.size())
+        .isEmpty();
+  }
+
   void assertPromisesKept() throws Exception {
     await(
         "a resume that has news",

@@ -1,6 +1,7 @@
 package org.nearwatch.faults;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -112,10 +113,23 @@ final class Programs {
       try (Stream<Path> listing = Files.list(folder)) {
         List<Path> tops = listing.toList();
         assertThat(tops).as("the package's top folders").hasSize(1);
+        addClassArchive(tops.getFirst());
         return tops.getFirst();
       }
     } catch (IOException | InterruptedException e) {
       throw new IllegalStateException("cannot unpack the package", e);
+    }
+  }
+
+  /**
+   * The manual has users make one, which takes seconds. {@code bin/test} has made one of the same
+   * jar. Without it a start takes a fifth more.
+   */
+  private static void addClassArchive(Path home) throws IOException {
+    try (var archives = Files.newDirectoryStream(Path.of("../../cli/target"), "*.jsa")) {
+      for (Path archive : archives) {
+        Files.copy(archive, home.resolve("lib").resolve(archive.getFileName()), COPY_ATTRIBUTES);
+      }
     }
   }
 }

@@ -12,7 +12,10 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.faults.record.ApiJson;
 
-/** Types the README's walk-through into a shell in the unpacked package. Only the port differs. */
+/**
+ * Types the README's walk-through, and the guide to the API, into a shell in the unpacked package.
+ * Only the port differs.
+ */
 class ReadmeIT {
   private static final Pattern BLOCK = Pattern.compile("```sh\n(.*?)```", Pattern.DOTALL);
 
@@ -55,6 +58,33 @@ class ReadmeIT {
         }
       }
       assertThat(Programs.run(shell("bin/nearwatch status"))).contains("there is one copy");
+    }
+  }
+
+  @Test
+  void theGuideToTheApiWorksAsTyped() throws Exception {
+    String guide = Files.readString(Programs.HOME.resolve("docs/api.md"));
+    // A stream stays open, so it is left once it has shown the guide's post.
+    String script =
+        String.join("", blocks(guide))
+            .replaceAll(
+                "(?m)^curl -sN (.*)$",
+                "curl -sN -m %d $1 | grep -m1 'Two red bikes' | cut -c7-"
+                    .formatted(Programs.PATIENCE.toSeconds()));
+
+    try (var _ = Cluster.single(Programs.freshFolder("guide"), "")) {
+      List<JsonNode> answers = Programs.run(shell(script)).lines().map(ApiJson::parse).toList();
+
+      assertThat(answers)
+          .as("put; batch of two; read; explain; watch; alerts; change; end; retry")
+          .hasSize(10)
+          .noneMatch(answer -> answer.has("detail") || answer.has("error"));
+      for (JsonNode result : List.of(answers.get(3), answers.get(5))) {
+        assertThat(result.path("matches").findValuesAsText("id")).containsExactly("p77");
+        assertThat(guide).contains("\"distance_m\": " + result.at("/matches/0/distance_m"));
+      }
+      assertThat(guide).contains("\"failed\": " + answers.get(4).path("failed"));
+      assertThat(answers.get(6).at("/alerts/0/cause").asText()).isEqualTo("new");
     }
   }
 

@@ -6,7 +6,6 @@ import static org.nearwatch.faults.Programs.await;
 import java.net.URI;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.nearwatch.faults.history.RunHistory;
 import org.nearwatch.faults.record.RandomGateways;
 
 /** An upgrade: every node is stopped with SIGTERM and started again, one at a time. */
@@ -36,7 +35,7 @@ class RollingRestartIT {
       }
       // An operator who forgets the drain costs writers an election's wait, and no more.
       restart(cluster.busiest("log"), cluster);
-      assertThat(load.history.streams).isNotEmpty().noneMatch(RunHistory.Stream::broken);
+      load.assertNoStreamBroke();
       for (NodeProcess gateway : gateways) {
         restartBehindLoadBalancer(gateway, cluster, load);
         load.awaitService();

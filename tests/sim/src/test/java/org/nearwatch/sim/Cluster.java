@@ -154,11 +154,6 @@ final class Cluster {
     return drawn.with(Setting.AWAKE_SECONDS, Settings.DEFAULTS.get(Setting.AWAKE_SECONDS));
   }
 
-  /** Whether store nodes can tell of their recent past. */
-  boolean storeRemembers() {
-    return storeSizes.keepRemovedMillis() > 0;
-  }
-
   List<NodeSpec> all() {
     return spec.nodes();
   }

@@ -156,6 +156,29 @@ class ExpiredPostsTest {
     assertThat(watch.progress()).isGreaterThanOrEqualTo(end);
   }
 
+  /**
+   * The store then sweeps nothing, so a matcher that went by its last roster would wait in vain.
+   */
+  @Test
+  void norDoClocksThatGoBackJustAfterAMatcherHasAskedForThem() {
+    Subscription search = bazaar.subscribe(/* existing= */ false);
+    bazaar.write(Bazaar.lamp(0));
+    bazaar.write(expiring(1, bazaar.world.wallMillis() + 2000));
+    CheckedStream watch = watch(search);
+    stopSweeps();
+    bazaar.world.runFor(6000);
+    long end = bazaar.write(Bazaar.withdrawal(0));
+    bazaar.world.runFor(1500);
+    assertThat(watch.progress()).isLessThan(end);
+
+    cluster.all().stream()
+        .filter(node -> node.role() != Role.MATCHER)
+        .forEach(node -> cluster.machine(node).jumpWallClock(-3_600_000));
+    bazaar.world.runFor(3000);
+
+    assertThat(watch.progress()).isGreaterThanOrEqualTo(end);
+  }
+
   @Test
   void aRestartHoldsBackNoMatchThatMovedUpInTime() {
     assertRestartHoldsBackNothing(ExpiredPostsTest::expiring, _ -> {});

@@ -53,12 +53,8 @@ class SleepTest {
     Dice dice = new Dice(new SplittableRandom(seed));
     Env env = simulation.world.node(new Address("sandman", 7000)).boot();
     var writer = new FeedWriter(env, simulation.cluster.spec.logAddresses());
-    boolean[] rests = {false};
     Consumer<Subscription> lull =
         subscription -> {
-          if (rests[0]) {
-            return;
-          }
           int group = simulation.feed.plan().locate(subscription.key).id();
           Roll roll = Roll.sleep(group, Reach.LAST_POSITION, subscription.key.position());
           var _ = writer.append(List.of(new Write(roll.toRecord(), null)), _ -> {});
@@ -77,14 +73,7 @@ class SleepTest {
           }
         });
 
-    Runnable story =
-        () -> {
-          simulation.run();
-          // While one result or another always waits, only the store's past can give a progress.
-          rests[0] = !simulation.cluster.storeRemembers();
-        };
-
-    assertThat(ChangesTest.follow(simulation, seed, story))
+    assertThat(ChangesTest.follow(simulation, seed, simulation::run))
         .containsKey("changes: old match after a sleep");
   }
 

@@ -81,6 +81,26 @@ class SleepingResumesTest {
   }
 
   @Test
+  void norALongOneInWhichFewPostsLeft() {
+    bazaar.cluster.restartStores(new StoreSizes(16 << 10, 0, 1 << 20, 1000, 600_000));
+    bazaar.heal();
+    bazaar.write(Bazaar.each(1001, 1400, Bazaar::lamp));
+    bazaar.world.runFor(3000);
+    watch(resumed);
+    catchUp(resumed);
+    open.getLast().close();
+    CheckedStream later = resumed.resumed();
+
+    sleep();
+    bazaar.write(Bazaar.each(1001, 1003, Bazaar::withdrawal));
+    bazaar.world.runFor(10_000);
+    watch(later);
+
+    catchUp(later);
+    assertThat(later.matchesSent()).as("matches sent again").isZero();
+  }
+
+  @Test
   @KnownBug(
       value = "only the store's past can tell that no match came and went during a sleep",
       failsWith = "[matches sent again] expected: 0 but was: 1")

@@ -5,10 +5,12 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.TimeUnit;
 import org.nearwatch.bench.http.TargetGateways.Gateway;
+import org.nearwatch.client.GatewayWaits;
 
 /**
  * Asks one gateway ten times a second whether it is ready, as a load balancer would. That tells a
- * frozen gateway from a busy cluster, which a time-out on the writes themselves cannot do quickly.
+ * frozen or slow gateway from a busy cluster, which a time-out on the writes themselves cannot do
+ * quickly.
  */
 public final class ReadinessProbe implements RequestPool.Call {
   /** Several probes fit in the silence after which a gateway is avoided. */
@@ -18,12 +20,14 @@ public final class ReadinessProbe implements RequestPool.Call {
   private static final int TIMEOUT_MILLIS = 2_000;
 
   private final EventLoop loop;
-
+  private final GatewayWaits waits;
+  private final int number;
   private final RequestPool pool;
 
   private ReadinessProbe(EventLoop loop, TargetGateways gateways, Gateway gateway) {
     this.loop = loop;
-
+    waits = gateways.waits;
+    number = gateway.number;
     pool = new RequestPool(loop, gateways, () -> gateway, 1, TIMEOUT_MILLIS);
   }
 
@@ -33,7 +37,12 @@ public final class ReadinessProbe implements RequestPool.Call {
   }
 
   private void askSoon() {
-    loop.schedule(() -> pool.send(this), INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    loop.schedule(this::ask, INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private void ask() {
+    waits.asked(number);
+    pool.send(this);
   }
 
   @Override
@@ -48,11 +57,13 @@ public final class ReadinessProbe implements RequestPool.Call {
 
   @Override
   public void onAnswer(int status, byte[] body) {
-    askSoon(); // The pool has noted a 200.
+    waits.answered(number, status == 200);
+    askSoon();
   }
 
   @Override
   public void onFailure(String reason) {
+    waits.answered(number, /* isReady= */ false);
     askSoon();
   }
 }

@@ -29,8 +29,10 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.client.GatewayWaits;
 
 /** The gateways under test: how to reach them, and which of them answer. Safe for many threads. */
 public final class TargetGateways {
@@ -42,12 +44,14 @@ public final class TargetGateways {
 
   /** One gateway. */
   public static final class Gateway {
+    final int number;
     private final URI url;
     private final InetSocketAddress address;
     private volatile long readyNanos = System.nanoTime();
     private volatile boolean refusing;
 
-    private Gateway(URI url) {
+    private Gateway(int number, URI url) {
+      this.number = number;
       boolean secure = "https".equals(url.getScheme());
       if ((!secure && !"http".equals(url.getScheme()))
           || url.getHost() == null
@@ -76,6 +80,9 @@ public final class TargetGateways {
     }
   }
 
+  /** The Java client's own rule, fed by the {@link ReadinessProbe}s. */
+  final GatewayWaits waits;
+
   private final List<Gateway> all;
   private final @Nullable String authorization;
   private final SslContext tls;
@@ -102,7 +109,8 @@ public final class TargetGateways {
       List<URI> urls, @Nullable String token, @Nullable Path caFile, boolean expectFaults)
       throws IOException {
     this.expectFaults = expectFaults;
-    all = urls.stream().map(Gateway::new).toList();
+    all = IntStream.range(0, urls.size()).mapToObj(i -> new Gateway(i, urls.get(i))).toList();
+    waits = new GatewayWaits(urls.size(), System::nanoTime);
     authorization = token == null ? null : "Bearer " + token;
     SslContextBuilder builder = SslContextBuilder.forClient();
     if (caFile != null) {
@@ -117,21 +125,26 @@ public final class TargetGateways {
     return all;
   }
 
-  /** Returns the next in turn, passing over those that fail while another works. */
+  /** Returns the next in turn, passing over those that fail or are slow while another works. */
   public Gateway pick() {
     for (int tries = 1; ; tries++) {
       Gateway gateway = all.get(Math.floorMod(turn.getAndIncrement(), all.size()));
-      if (tries > all.size() || !(gateway.refusing || isDown(gateway, AVOID_AFTER_MILLIS))) {
+      boolean fails = gateway.refusing || isDown(gateway, AVOID_AFTER_MILLIS);
+      if (tries > all.size() || (!fails && waits.fitFrom(gateway.number) == gateway.number)) {
         return gateway;
       }
     }
   }
 
+  /** Tells whether the Java client would take its streams from a gateway for being slow. */
+  public boolean isBehind(Gateway gateway) {
+    return waits.isBehind(gateway.number);
+  }
+
   /**
    * Tells whether another gateway was ready this much later than the given one last was. When all
    * fall silent together, as in a pause of this process, none is down: leaving would gain nothing.
-   * Nor is any when no faults are expected: leaving one that is only slow adds retries and
-   * reconnections to the load, and hides the slowness that the run should show.
+   * Nor is any when no faults are expected, since giving up a call that is under way is a refusal.
    */
   public boolean isDown(Gateway gateway, int millis) {
     for (Gateway other : all) {

@@ -180,7 +180,6 @@ final class AnswerParser {
         || !match.path("text").asText().equals(post.text())
         || !data.equals(BatchLines.dataOf(version))
         || !hasAttributes(match.path("attributes"), version)
-        || expiresAt(match.path("expires_at")) != context.expiresAt(number, seen.runMillis())
         || !(Math.abs(match.path("distance_m").asDouble(Double.NaN) - meters)
             <= DISTANCE_SLACK_METERS)) {
       violations.add(
@@ -188,7 +187,19 @@ final class AnswerParser {
           "%s is not \"%s\" at %d, %d, %.3f m away"
               .formatted(match, post.text(), post.latE7(), post.lonE7(), meters));
     }
+    checkExpiry(number, expiresAt(match.path("expires_at")));
     return version;
+  }
+
+  void checkExpiry(long number, long shown) {
+    seen.onceBegun(
+        runMillis -> {
+          long sent = context.expiresAt(number, runMillis);
+          if (shown != sent) {
+            violations.add(
+                Promise.CONTENT, "post %d expires at %d, not %d".formatted(number, sent, shown));
+          }
+        });
   }
 
   private boolean hasAttributes(JsonNode shown, long version) throws IOException {

@@ -5,9 +5,11 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.bench.report.Latencies;
 import org.nearwatch.bench.report.Report.Counter;
@@ -36,6 +38,7 @@ final class Observations {
   private final Map<Counter, LongAdder> counters = new EnumMap<>(Counter.class);
   private final Map<Failure, Long> failures = new ConcurrentHashMap<>();
   private final LongAccumulator highestPosition = new LongAccumulator(Math::max, 0);
+  private final CompletableFuture<Integer> beginning = new CompletableFuture<>();
   private volatile int runMillis = Integer.MAX_VALUE;
   private volatile @Nullable RuntimeException crash;
 
@@ -48,6 +51,12 @@ final class Observations {
 
   void beginRunAt(int millis) {
     runMillis = millis;
+    beginning.complete(millis);
+  }
+
+  /** Runs a check as soon as the run's beginning is known, which other shares may hear first. */
+  void onceBegun(Consumer<Integer> check) {
+    var _ = beginning.thenAccept(check);
   }
 
   int runMillis() {

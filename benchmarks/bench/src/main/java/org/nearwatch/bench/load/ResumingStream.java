@@ -186,6 +186,12 @@ final class ResumingStream {
           || (quietMillis > LEAVE_DOWN_GATEWAY_MILLIS
               && context.gateways().isDown(gateway, LEAVE_DOWN_GATEWAY_MILLIS))) {
         lose("silent");
+      } else if (context.gateways().isBehind(gateway)) {
+        // Its waits count on, from when each write was due.
+        disconnect();
+        seen.count(Counter.MOVED_STREAMS, 1);
+        record.lost(heardMillis);
+        seen.guard(ResumingStream.this::connect);
       } else if (dawdling && channel != null && channel.isActive()) {
         channel.read();
       }

@@ -62,7 +62,7 @@ public final class ChangeStream {
   private final Part part;
   private final int everyMillis;
   private final ChangeSink sink;
-  private final Excuses excuses;
+  private final ReaderLag readerLag;
 
   /** By group, for all of the plan's. */
   private final Map<Integer, Lap> laps = new LinkedHashMap<>();
@@ -109,7 +109,7 @@ public final class ChangeStream {
     this.part = part;
     this.everyMillis = everyMillis;
     this.sink = sink;
-    excuses = new Excuses(client::feedEnd);
+    readerLag = new ReaderLag(client::feedEnd);
     List<Losses.Gap> gaps = plan.losses().gaps();
     floor = Math.max(after, gaps.isEmpty() ? 0 : gaps.getLast().before());
     // In a lost history, a post of any age may have been pushed out unseen, and now be back.
@@ -139,7 +139,7 @@ public final class ChangeStream {
 
   /** The position through which the reader has had a progress, or is itself why it has not. */
   long served() {
-    return Math.max(settled, excuses.through());
+    return Math.max(settled, readerLag.through());
   }
 
   long aim() {
@@ -193,10 +193,10 @@ public final class ChangeStream {
   /** Tries the blocked laps again, and starts the next round if it is time. */
   void review() {
     if (unread >= client.window()) {
-      excuses.readerIsBehind();
+      readerLag.readerIsBehind();
     }
     if (reached && loop.nowMillis() - aimedAtMillis < everyMillis) {
-      excuses.excuse(matchers.commonMark(laps.keySet()));
+      readerLag.excuse(matchers.commonMark(laps.keySet()));
     }
     blocked.reversed().forEach(due::addFirst);
     blocked.clear();
@@ -258,7 +258,7 @@ public final class ChangeStream {
       due.forEach(lap -> lap.refusers.clear());
       aim = mark;
       reached = false;
-      excuses.roundBegins();
+      readerLag.roundBegins();
       aimedAtMillis = loop.nowMillis();
       answeredAtMillis = aimedAtMillis;
     } else if (due.isEmpty() && loop.nowMillis() - answeredAtMillis >= RETRY_MILLIS) {
@@ -332,7 +332,7 @@ public final class ChangeStream {
   private void take(Lap lap, Page page) {
     answeredAtMillis = loop.nowMillis();
     lap.advance(part, page);
-    excuses.pageCame(/* farBehind= */ page.cold());
+    readerLag.pageCame(/* farBehind= */ page.cold());
     if (page.cold()) {
       cutShortAtMillis = Math.min(cutShortAtMillis, answeredAtMillis + COLD_MILLIS);
     }

@@ -11,13 +11,17 @@ public final class CheckedClock {
   /** For a {@link RosterClient} to ask twice. */
   private static final long ANSWER_MILLIS = 1200;
 
-  /** A roster is large, and many nodes may want one at once. */
-  private static final long CHECK_MILLIS = 30_000;
+  /** The faults that make the time matter may still be changing clocks. */
+  private static final long FIRST_PAUSE_MILLIS = 1000;
+
+  /** A roster is large, and many nodes may want one at once. So each pause is four times longer. */
+  private static final long LONGEST_PAUSE_MILLIS = 30_000;
 
   private final Env env;
   private final ClusterSpec cluster;
   private final TimeOfDay hosts;
-  private long checkAtMillis = Long.MIN_VALUE;
+  private long checkAtMillis = Long.MIN_VALUE / 2;
+  private long pauseMillis;
 
   /** The feed's time of day at the steady clock's zero, by its newest tick. */
   private long feedOrigin = Clocks.LONG_AGO;
@@ -50,6 +54,8 @@ public final class CheckedClock {
   }
 
   private void check() {
+    boolean isAfresh = env.loop().nowMillis() - checkAtMillis >= LONGEST_PAUSE_MILLIS;
+    pauseMillis = isAfresh ? FIRST_PAUSE_MILLIS : Math.min(4 * pauseMillis, LONGEST_PAUSE_MILLIS);
     checkAtMillis = Long.MAX_VALUE;
     var rosters = new RosterClient(env, cluster);
     env.loop()
@@ -58,7 +64,7 @@ public final class CheckedClock {
             () -> {
               hosts.review(rosters.roster().clocks(), cluster.nodes());
               rosters.close();
-              checkAtMillis = env.loop().nowMillis() + (hosts.isKnown() ? CHECK_MILLIS : 0);
+              checkAtMillis = env.loop().nowMillis() + (hosts.isKnown() ? pauseMillis : 0);
             });
   }
 }

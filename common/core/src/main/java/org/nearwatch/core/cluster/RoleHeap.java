@@ -13,6 +13,10 @@ public final class RoleHeap {
     isShared = true;
   }
 
+  public static boolean isShared() {
+    return isShared;
+  }
+
   public static long bytes(Role role) {
     long all = Runtime.getRuntime().maxMemory();
     return isShared ? all / 100 * percent(role) : all;

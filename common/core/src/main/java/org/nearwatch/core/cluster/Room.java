@@ -8,6 +8,9 @@ public enum Room {
   /** What a keyword adds to a router's heap if it is new there: a list, and places in two maps. */
   public static final int TERM_ON_ROUTER = 128;
 
+  /** Begins the reason of a refused subscribe, and the cluster's problem that goes with it. */
+  public static final String NONE_LEFT = "there is no room for more subscriptions";
+
   private final String label;
 
   /** What a phrase of so many bytes adds beside that, if its words are as short as can be. */

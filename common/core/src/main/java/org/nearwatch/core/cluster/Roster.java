@@ -87,6 +87,13 @@ public record Roster(SortedMap<String, Sighting> sightings, Clocks clocks) {
     return sighting != null && sighting.up();
   }
 
+  /** Whether some node of that role is up and ready. */
+  public boolean hasReady(Role role) {
+    return sightings.values().stream()
+        .anyMatch(
+            each -> each.up() && each.status().node().role() == role && each.status().ready());
+  }
+
   /** For each node that is up but that others cannot reach, the names of those others. */
   public SortedMap<String, List<String>> unreached() {
     List<NodeStatus> up =

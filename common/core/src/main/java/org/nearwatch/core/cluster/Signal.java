@@ -46,8 +46,12 @@ public enum Signal {
    */
   RESPELLED_LEVEL,
   ROUTE_LAG_MILLIS,
+  /** Among how many threads a matcher can share out its engines, if it has several. */
+  ENGINE_THREADS,
   /** How late a gateway's posts are, of those that come no faster than they used to. */
   POSTS_CROWDED_MILLIS,
+  /** How long requests wait for a gateway's own threads. */
+  OWN_DELAY_MILLIS,
   /** For how long the result that has waited longest for the store has, on a matcher. */
   SHORT_WAIT_MILLIS,
   /**

@@ -6,6 +6,12 @@ import java.util.function.BooleanSupplier;
 
 /** An open file. One thread at a time may append or truncate; any may read or sync meanwhile. */
 public interface DiskFile extends Closeable {
+  /**
+   * If a file is appended in pieces of just this size, Linux can cache and map it in huge pages.
+   * That makes random reads of it far cheaper. See journal/store-floor.md.
+   */
+  int HUGE_PAGE_BYTES = 2 << 20;
+
   long size();
 
   /** Adds bytes at the end. If it fails, as on a full disk, the size stays as it was. */

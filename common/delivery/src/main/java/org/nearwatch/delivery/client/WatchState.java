@@ -252,6 +252,9 @@ final class WatchState extends Interest {
     for (Version each = later; each instanceof Gain gain; each = each.next) {
       gain.lendTo(version);
     }
+    if (shown == null && owner.isDelta() && !owner.isCompact() && unsent instanceof Whole first) {
+      version.omitHeld(first);
+    }
     Whole base = unsent instanceof Whole whole ? whole : kept;
     if (version.from <= (unsent == null ? known : unsent.from)
         || !version.inherit(base, owner.isDelta() ? known : 0)) {

@@ -93,6 +93,23 @@ final class Whole extends Version {
     return true;
   }
 
+  /**
+   * Drops the bodies that the reader holds, by the word of the unsent version before it. A sleep
+   * between the two dates every match anew.
+   */
+  void omitHeld(Whole unsent) {
+    if (!isDated || !Objects.equals(edition, unsent.edition)) {
+      return;
+    }
+    for (int old = 0; old < unsent.order.length; old++) {
+      for (int rank = 0; unsent.posts[old] == null && rank < order.length; rank++) {
+        if (order[rank] == unsent.order[old]) {
+          posts[rank] = null;
+        }
+      }
+    }
+  }
+
   /** Adds the bodies that it has of its posts after a position, nearest first. */
   void addPostsAfter(long position, List<SharedPost> to) {
     for (int rank = 0; rank < order.length; rank++) {

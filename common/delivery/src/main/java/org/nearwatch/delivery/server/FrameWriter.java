@@ -21,7 +21,7 @@ import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.delivery.Bodies;
 import org.nearwatch.delivery.DeliveryProtocol;
 import org.nearwatch.engine.DatedResult;
-import org.nearwatch.engine.Fates;
+import org.nearwatch.engine.EndedSubscriptions;
 import org.nearwatch.engine.RankedMatch;
 import org.nearwatch.engine.SubscriptionView;
 
@@ -306,8 +306,8 @@ final class FrameWriter {
   }
 
   private void gone(Request request, long before) {
-    Fates.Fate fate = request.copy.engine.fates().of(request.subscription);
-    if (request.copy.engine.fates().hasJustExpired(request.subscription)) {
+    EndedSubscriptions.Fate fate = request.copy.engine.ended().of(request.subscription);
+    if (request.copy.engine.ended().hasJustExpired(request.subscription)) {
       mark(DeliveryProtocol.EXPIRED, request, before);
     } else if (fate == null || fate.key().check() != request.check) {
       mark(DeliveryProtocol.GONE, request, before);

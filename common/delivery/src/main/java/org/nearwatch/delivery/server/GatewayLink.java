@@ -278,6 +278,7 @@ final class GatewayLink {
       // A recalled post may have been erased since, and no sweep takes one out of the past.
       request.copy.recalls.forget(request);
       request.recalled = null;
+      request.datedThrough = 0;
       retryLater(request);
     } else if (server.places.mayFetch(fetches)) {
       fetch(request, frame.stillNeeded(request, fetched));

@@ -6,6 +6,7 @@ import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
 import static io.netty.handler.codec.http.HttpHeaderNames.RETRY_AFTER;
 import static io.netty.handler.codec.http.HttpHeaderNames.WWW_AUTHENTICATE;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -55,6 +56,13 @@ final class Exchange {
   private static final String EVENT_STREAM = "text/event-stream; charset=utf-8";
   private static final String NO_ROOM =
       "this gateway holds its limit of answers that are not read yet";
+
+  /** What a gateway refuses at most while the cluster starts, unless it has more connections. */
+  private static final long REFUSALS_A_SECOND = 500;
+
+  /** Less than a client waits before it takes a gateway for frozen. */
+  private static final long MOST_HOLD_MILLIS = 500;
+
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
 
   final HttpRequest request;
@@ -348,8 +356,28 @@ final class Exchange {
             nameRun();
           }
           ByteBuf sent = isHead() ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(content);
-          connection.send(response(status, sent), hasRoom).addListener(_ -> unsent.give(length));
+          Runnable send =
+              () ->
+                  connection
+                      .send(response(status, sent), hasRoom)
+                      .addListener(_ -> unsent.give(length));
+          // One that was never routed may be closed at once.
+          boolean mayHold = endpoint != null && !isRead && (status == 429 || status == 503);
+          if (mayHold && shared.node().awaitsTheCluster()) {
+            channel().eventLoop().schedule(send, holdMillis(), MILLISECONDS);
+          } else {
+            send.run();
+          }
         });
+  }
+
+  /**
+   * After an outage every writer is retrying, and to refuse them as fast as they come takes the
+   * processors from the nodes that all wait for. A connection has one request at a time, so this
+   * bounds that rate, and a lone caller notices nothing. See journal/restart-by-processor-time.md.
+   */
+  private long holdMillis() {
+    return Math.min(MOST_HOLD_MILLIS, shared.connections().used() * 1000 / REFUSALS_A_SECOND);
   }
 
   /** Answers with a stream, which has the connection to itself from now on. */

@@ -1,6 +1,7 @@
 package org.nearwatch.gateway.http;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.bootstrap.ServerBootstrap;
@@ -173,7 +174,7 @@ public final class HttpFront implements AutoCloseable {
     }
     listener = listen(address);
     tokenReader.scheduleWithFixedDelay(this::reloadTokens, 1, 1, SECONDS);
-    acceptor.scheduleWithFixedDelay(this::probeLoops, PROBE_MILLIS, PROBE_MILLIS, MILLISECONDS);
+    probeSoon();
     node.loop().execute(() -> node.reportAlso(this::report));
   }
 
@@ -181,12 +182,7 @@ public final class HttpFront implements AutoCloseable {
   private static boolean isAnyServing(GatewayNode node) {
     return CompletableFuture.supplyAsync(() -> node.view().roster(), node.loop())
         .join()
-        .sightings()
-        .values()
-        .stream()
-        .anyMatch(
-            each ->
-                each.up() && each.status().node().role() == Role.GATEWAY && each.status().ready());
+        .hasReady(Role.GATEWAY);
   }
 
   /** The port that it listens on. */
@@ -311,9 +307,21 @@ public final class HttpFront implements AutoCloseable {
         });
   }
 
-  /** Times how long a task waits for each loop, and tells its streams how busy it is. */
-  private void probeLoops() {
+  private void probeSoon() {
+    long dueNanos = System.nanoTime() + MILLISECONDS.toNanos(PROBE_MILLIS);
+    acceptor.schedule(() -> probeLoops(dueNanos), PROBE_MILLIS, MILLISECONDS);
+  }
+
+  /**
+   * Times how long a task waits for each loop, and tells its streams how busy it is. The node is
+   * told the time since this was due, since a host that holds the process back holds this back too.
+   */
+  private void probeLoops(long dueNanos) {
+    probeSoon();
     long askedNanos = System.nanoTime();
+    GatewayNode node = shared.node();
+    Runnable arrive =
+        () -> node.wasReachedAfter(NANOSECONDS.toMillis(System.nanoTime() - dueNanos));
     shared
         .streamThreads()
         .forEach(
@@ -322,6 +330,7 @@ public final class HttpFront implements AutoCloseable {
                     () -> {
                       shared.metrics().loopAnswered(askedNanos);
                       thread.streamer().wasBusy(thread.load().share());
+                      node.loop().execute(arrive);
                     }));
   }
 

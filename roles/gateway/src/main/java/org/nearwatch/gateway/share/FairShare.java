@@ -175,9 +175,7 @@ public final class FairShare {
   }
 
   private void offer(Submission request) {
-    Account account = request.account();
-    writers.note(
-        account.isGreedy() ? request.writer().greedy() : request.writer(), loop.nowMillis());
+    writers.note(isRival(request) ? request.writer().greedy() : request.writer(), loop.nowMillis());
     if (loop.nowMillis() - reviewedAtMillis >= REVIEW_MILLIS) {
       review();
     }
@@ -194,6 +192,15 @@ public final class FairShare {
             lineOf(request), _ -> new PriorityQueue<>(Comparator.comparingDouble(Submission::turn)))
         .add(request);
     reviewSoon();
+  }
+
+  /**
+   * Whether its connection counts as a second writer, for whose sake the lag is kept short.
+   * Subscribes that wait for their windows wait for the posts. If those were held for them in turn,
+   * the windows would narrow further, and the door would stay shut while the matchers have time.
+   */
+  private boolean isRival(Submission request) {
+    return request.account().isGreedy() && (request.subscribes() == 0 || !pace.hasLatelyHeld());
   }
 
   /** A pool with its usual load has no culprit, and its requests are best taken in turn. */

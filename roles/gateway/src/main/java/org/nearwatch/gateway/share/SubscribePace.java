@@ -80,7 +80,7 @@ final class SubscribePace {
 
   SubscribePace(long nowMillis) {
     reviewedAtMillis = nowMillis;
-    heldAtMillis = nowMillis - LONGEST_WAY_MILLIS;
+    heldAtMillis = nowMillis - FRESH_MILLIS;
   }
 
   void read(Roster roster, int writingGateways) {
@@ -97,6 +97,10 @@ final class SubscribePace {
   /** Notes that posts are so late, though they come no faster than they used to. */
   void onCrowded(double millis) {
     crowdedMillis = Math.max(crowdedMillis, millis);
+  }
+
+  boolean hasLatelyHeld() {
+    return reviewedAtMillis - heldAtMillis < FRESH_MILLIS;
   }
 
   long crowdedMillis() {

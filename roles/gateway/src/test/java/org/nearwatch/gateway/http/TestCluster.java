@@ -88,6 +88,16 @@ final class TestCluster implements AutoCloseable {
   }
 
   TestCluster(Keys keys, Capacity capacity, Settings settings) throws IOException {
+    this(keys, capacity, settings, /* hasMatcher= */ true);
+  }
+
+  /** One whose log works, and whose matcher has not started. */
+  static TestCluster starting() throws IOException {
+    return new TestCluster(null, ROOMY, Settings.DEFAULTS, /* hasMatcher= */ false);
+  }
+
+  private TestCluster(Keys keys, Capacity capacity, Settings settings, boolean hasMatcher)
+      throws IOException {
     log = new SimLog(world, settings);
     log.awaitReady();
     List<Step> steps = new ArrayList<>();
@@ -97,7 +107,9 @@ final class TestCluster implements AutoCloseable {
     }
     steps.add(new Step.AddLane(new Branch.Leaf(1), List.of(List.of(MATCHER.name()))));
     long bornAt = log.propose(new PlanChange(0, steps)).position();
-    startMatcher(log.spec(), bornAt);
+    if (hasMatcher) {
+      startMatcher(log.spec(), bornAt);
+    }
     Env env = world.node(GATEWAY.address()).boot();
     node = new GatewayNode(env.with(shareable(env.loop())), log.spec(), GATEWAY);
     node.lateWrites().allowTrial();
@@ -107,9 +119,13 @@ final class TestCluster implements AutoCloseable {
         log.spec(),
         LOST,
         status -> status.ready(true).position(bornAt).figure(Signal.ROOM_LEFT_BYTES, 1e12));
-    world.await("the gateway", 30_000, () -> isReady(node) && node.view().problems().isEmpty());
-    world.node(LOST.address()).kill();
-    world.await("the loss", 30_000, () -> isReady(node) && node.view().problems().size() == 1);
+    if (hasMatcher) {
+      world.await("the gateway", 30_000, () -> isReady(node) && node.view().problems().isEmpty());
+      world.node(LOST.address()).kill();
+      world.await("the loss", 30_000, () -> isReady(node) && node.view().problems().size() == 1);
+    } else {
+      world.await("the log", 30_000, () -> node.whyNotReady() == null);
+    }
     serving = true;
     runtime = new NodeRuntime(folder, null, failure::complete);
     front =
@@ -129,6 +145,10 @@ final class TestCluster implements AutoCloseable {
             HttpFront.Warmth.NONE);
     driver =
         CompletableFuture.runAsync(this::drive, task -> Thread.ofPlatform().daemon().start(task));
+  }
+
+  boolean gatewayAwaitsIt() {
+    return node.awaitsTheCluster();
   }
 
   private static boolean isReady(GatewayNode node) {

@@ -129,6 +129,38 @@ class SurgeSharesTest {
     assertThat(subscribes.worstMillis).as("by its end").isLessThan(100);
   }
 
+  /**
+   * A busy machine: the way is long, one copy is too slow, and the other needs three quarters of
+   * its time after a first second that it cannot keep up with.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSurgeThatHasHadToWaitIsNoReasonToHoldThePostsThatItWaitsFor(boolean hasKey) {
+    pipeline.slowerCopy(0.7);
+    pipeline.logMillis = 100;
+    pipeline.wayMillis = 100;
+    Poster posts = pipeline.poster(40, 0.006).steadily(58_000);
+    Poster subscribes = pipeline.subscriber(0.002).steadily(2500);
+    subscribes.caller = posts.caller;
+    if (!hasKey) {
+      posts.withoutKey();
+      subscribes.withoutKey();
+    }
+    pipeline.run(10);
+
+    subscribes.aSecond = 32_500;
+    posts.millisEach = 0.03;
+    pipeline.run(1);
+    posts.millisEach = 0.012;
+    pipeline.run(9);
+    subscribes.aSecond = 2500;
+    posts.millisEach = 0.006;
+    pipeline.run(4);
+
+    assertThat(subscribes.refused + posts.refused).isZero();
+    assertThat(posts.worstMillis).isLessThan(2000);
+  }
+
   @Test
   void aFloodOfPostsIsNoReasonToHoldASurge() {
     Poster subscribes = pipeline.subscriber(0.005).steadily(2500);

@@ -15,8 +15,8 @@ import org.nearwatch.core.plan.Branch;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.engine.EndedSubscriptions;
 import org.nearwatch.engine.Engine;
-import org.nearwatch.engine.Fates;
 
 /**
  * Turns retired copies into their heirs; one that is rebuilt has none, nor has one that was given
@@ -76,11 +76,11 @@ public final class Lineage {
   /** Ends the subscriptions that name any of the bodies, and notes that those alone were lost. */
   private static Engine without(Engine engine, LongSet bodies, long position) {
     Engine.Halves halves = engine.split(key -> !names(engine, key, bodies::contains));
-    Fates fates = halves.matching().fates();
+    EndedSubscriptions ended = halves.matching().ended();
     halves
         .rest()
         .forEachSubscription(
-            each -> fates.add(new Fates.Fate(each.key(), position, /* lost= */ true)));
+            each -> ended.add(new EndedSubscriptions.Fate(each.key(), position, /* lost= */ true)));
     return halves.matching();
   }
 

@@ -45,7 +45,7 @@ public final class Storage {
   private final ClusterMark mark;
   private final FeedMark feedMark;
   private final Provenance provenance;
-  private final Tips tips;
+  private final StretchEnds stretchEnds;
   private final FileNames names;
   private final BodyStore bodies;
   private final Compactor compactor;
@@ -74,7 +74,7 @@ public final class Storage {
     names = new FileNames(CHECKPOINTS);
     FileNames segmentNames = new FileNames(BODIES);
     provenance = new Provenance(env, segmentNames);
-    tips = new Tips(provenance);
+    stretchEnds = new StretchEnds(provenance);
     List<BodySegment> segments = new ArrayList<>();
     // A leap may have lost the group that had an id, so each history has its own newest.
     record Slot(int group, long leaptTo) {}
@@ -171,8 +171,8 @@ public final class Storage {
     return provenance;
   }
 
-  public Tips tips() {
-    return tips;
+  public StretchEnds stretchEnds() {
+    return stretchEnds;
   }
 
   /** Gives up the bodies after a position for good. Call it once, before any is stored or lent. */

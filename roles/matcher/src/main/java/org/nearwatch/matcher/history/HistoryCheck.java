@@ -20,7 +20,7 @@ import org.nearwatch.matcher.disk.FeedMark;
 import org.nearwatch.matcher.disk.GroupCheckpoint;
 import org.nearwatch.matcher.disk.Provenance;
 import org.nearwatch.matcher.disk.Storage;
-import org.nearwatch.matcher.disk.Tips;
+import org.nearwatch.matcher.disk.StretchEnds;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,7 +49,7 @@ public final class HistoryCheck {
   private final Storage storage;
   private final long roomBytes;
   private final Provenance provenance;
-  private final Tips tips;
+  private final StretchEnds stretchEnds;
   private final PlanFollower plans;
   private final LongConsumer passed;
   private final long reached;
@@ -84,7 +84,7 @@ public final class HistoryCheck {
     this.logs = logs;
     this.plans = plans;
     provenance = storage.provenance();
-    tips = storage.tips();
+    stretchEnds = storage.stretchEnds();
     this.passed = passed;
     this.storage = storage;
     this.roomBytes = roomBytes;
@@ -150,7 +150,7 @@ public final class HistoryCheck {
         mark,
         same -> {
           if (same) {
-            tips.begin(mark, logRuns.at(mark.position()));
+            stretchEnds.begin(mark, logRuns.at(mark.position()));
             // A checksum of 0 shows only that 0.1.0 made both feeds this far.
             checkBodiesAfter(
                 mark.checksum() == 0 ? oldestPosition : mark.position(),

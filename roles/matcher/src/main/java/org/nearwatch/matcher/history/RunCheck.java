@@ -8,12 +8,12 @@ import org.nearwatch.feed.History;
 import org.nearwatch.matcher.disk.FeedMark;
 import org.nearwatch.matcher.disk.Provenance;
 import org.nearwatch.matcher.disk.Storage;
-import org.nearwatch.matcher.disk.Tips;
+import org.nearwatch.matcher.disk.StretchEnds;
 
 /**
  * Keeps a running matcher's folder to the log's runs. The folder takes a history only once each of
- * its {@link Tips} is known to be part of it: by the run that its last tick named, or else by the
- * log's checksum there.
+ * its {@link StretchEnds} is known to be part of it: by the run that its last tick named, or else
+ * by the log's checksum there.
  */
 public final class RunCheck {
   /** In histories, of which about three come in a second. */
@@ -22,7 +22,7 @@ public final class RunCheck {
   private final Env env;
   private final List<Address> logs;
   private final Provenance provenance;
-  private final Tips tips;
+  private final StretchEnds stretchEnds;
   private final Runnable followed;
   private History latest = History.UNKNOWN;
   private boolean asking;
@@ -32,7 +32,7 @@ public final class RunCheck {
     this.env = env;
     this.logs = logs;
     provenance = storage.provenance();
-    tips = storage.tips();
+    stretchEnds = storage.stretchEnds();
     this.followed = followed;
   }
 
@@ -47,10 +47,10 @@ public final class RunCheck {
     if (asking) {
       return;
     }
-    Tips.Tip doubted = tips.inDoubt(log);
+    StretchEnds.End doubted = stretchEnds.inDoubt(log);
     if (doubted == null) {
       provenance.follow(log);
-      tips.forgetThrough(log.end());
+      stretchEnds.forgetThrough(log.end());
       followed.run();
     } else {
       asking = true;
@@ -62,12 +62,12 @@ public final class RunCheck {
 
   private final class Question implements FeedCheck.Listener {
     private final History log;
-    private final Tips.Tip tip;
+    private final StretchEnds.End doubted;
     private final long position;
 
-    Question(History log, Tips.Tip tip, long position) {
+    Question(History log, StretchEnds.End doubted, long position) {
       this.log = log;
-      this.tip = tip;
+      this.doubted = doubted;
       this.position = position;
     }
 
@@ -77,20 +77,23 @@ public final class RunCheck {
         throw stop("the log has lost acknowledged writes: it has another feed");
       }
       asking = false;
-      tip.confirm(log.runs().at(position));
+      doubted.confirm(log.runs().at(position));
       onHistory(latest);
     }
 
-    /** A router may keep ticks that the log has trimmed, so a tip is given time to move on. */
+    /**
+     * A router may keep ticks that the log has trimmed, so a stretch's end is given time to move
+     * on.
+     */
     @Override
     public void onGone(long oldestPosition) {
       if (log.end() < position) {
-        // That history waited in a socket, and may lack the tip's run. The next will do.
+        // That history waited in a socket, and may lack the stretch's run. The next will do.
         asking = false;
         return;
       }
-      boolean outruns = oldestPosition > 0 && tip.outruns(latest);
-      if (position > provenance.sharedWith(latest) || (outruns && tip.refuse() == PATIENCE)) {
+      boolean outruns = oldestPosition > 0 && doubted.outruns(latest);
+      if (position > provenance.sharedWith(latest) || (outruns && doubted.refuse() == PATIENCE)) {
         throw stop("the log has had a new leader, and no longer has the feed");
       }
       asking = false;

@@ -11,7 +11,6 @@ import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.engine.Engine;
-import org.nearwatch.matcher.Matching;
 import org.nearwatch.storage.Pins;
 import org.nearwatch.storage.StoreClient;
 import org.nearwatch.storage.Stored;
@@ -32,7 +31,7 @@ final class Adoption {
   private final StoreClient store;
 
   private final Loop loop;
-  private final Matching matching;
+  private final RebuildHost host;
   private final Plan plan;
   private final Group group;
   private final Engine engine;
@@ -43,11 +42,11 @@ final class Adoption {
   private boolean closed;
 
   /** {@code progressed} is run after each page. */
-  Adoption(Env env, Matching matching, Plan plan, Group group, Engine engine, Runnable progressed) {
+  Adoption(Env env, RebuildHost host, Plan plan, Group group, Engine engine, Runnable progressed) {
     loop = env.loop();
-    store = matching.newStoreClient(PATIENCE_MILLIS);
+    store = host.newStoreClient(PATIENCE_MILLIS);
     store.onPlan(plan);
-    this.matching = matching;
+    this.host = host;
     this.plan = plan;
     this.group = group;
     this.engine = engine;
@@ -92,7 +91,7 @@ final class Adoption {
       }
     }
     engine.adopt(batch, group.bornAt());
-    matching.storeBodies(batch);
+    host.storeBodies(batch);
   }
 
   /** Goes through the extents in one shard, and never gives up. */
@@ -109,7 +108,7 @@ final class Adoption {
       if (closed) {
         return;
       }
-      if (matching.isHeld()) {
+      if (host.isHeld()) {
         loop.schedule(Rebuilder.DISK_POLL_MILLIS, this::ask);
       } else {
         store.pins(shard, extents.get(extent), cursor, this);

@@ -26,10 +26,9 @@ import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.record.WholeTick;
+import org.nearwatch.engine.EndedSubscriptions;
 import org.nearwatch.engine.Engine;
-import org.nearwatch.engine.Fates;
 import org.nearwatch.feed.FeedReader;
-import org.nearwatch.matcher.Matching;
 import org.nearwatch.matcher.copy.Copy;
 import org.nearwatch.matcher.disk.FeedMark;
 import org.nearwatch.matcher.refill.LongPosts;
@@ -66,7 +65,7 @@ public final class Rebuilder {
 
   private final Env env;
   private final List<Address> logs;
-  private final Matching matching;
+  private final RebuildHost host;
   private final Listener listener;
   private final SortedMap<Integer, Part> waiting = new TreeMap<>();
   private final SortedMap<Long, Pass> passesByOrigin = new TreeMap<>();
@@ -80,10 +79,10 @@ public final class Rebuilder {
   private Collection<Integer> wanted = List.of();
   private long rebuiltCount;
 
-  public Rebuilder(Env env, List<Address> logs, Matching matching, Listener listener) {
+  public Rebuilder(Env env, List<Address> logs, RebuildHost host, Listener listener) {
     this.env = env;
     this.logs = logs;
-    this.matching = matching;
+    this.host = host;
     this.listener = listener;
   }
 
@@ -133,11 +132,10 @@ public final class Rebuilder {
     while (adoption != null || !adopting.isEmpty()) {
       if (adoption == null) {
         Part next = adopting.firstEntry().getValue();
-        adoption =
-            new Adoption(env, matching, plan, next.group(), next.engine(), this::reviewAdoption);
+        adoption = new Adoption(env, host, plan, next.group(), next.engine(), this::reviewAdoption);
       }
       Part part = adopting.get(adoption.group());
-      if (part != null && matching.isOverfull()) {
+      if (part != null && host.isOverfull()) {
         putOff(part.group());
       } else if (part != null && adoption.isDone()) {
         awaitPass(new Part(part.group(), part.engine(), List.of(), adoption.exactAt()));
@@ -242,8 +240,7 @@ public final class Rebuilder {
       if (parts.isEmpty()) {
         takeWaiting();
       }
-      matching
-          .tips()
+      host.stretchEnds()
           .step(
               new FeedMark.Point(tick.startPosition(), tick.checksumBefore()),
               new FeedMark.Point(tick.endPosition(), tick.checksumAfter()),
@@ -271,11 +268,11 @@ public final class Rebuilder {
       List<Part> done =
           parts.values().stream().filter(part -> tick.endPosition() >= part.through()).toList();
       done.forEach(this::finish);
-      while (!parts.isEmpty() && matching.isOverfull()) {
+      while (!parts.isEmpty() && host.isOverfull()) {
         Group group = parts.pollLastEntry().getValue().group();
         LOG.warn("the heap is full, so group {} is rebuilt later", group.id());
         retryAtMillisByOrigin.put(origin, env.loop().nowMillis() + RETRY_MILLIS);
-        matching.onOverflow(group.id());
+        host.onOverflow(group.id());
       }
       if (parts.isEmpty()) {
         end();
@@ -323,7 +320,7 @@ public final class Rebuilder {
                   i -> batch.position(i) > seed.position() && batch.kind(i) != Records.SUBSCRIBE));
         }
       }
-      matching.storeBodies(batch);
+      host.storeBodies(batch);
     }
 
     private boolean hasOwner(int record) {
@@ -350,7 +347,7 @@ public final class Rebuilder {
           && at < owner.group().bornAt()) {
         SubscriptionKey key = Records.key(batch.array(record), batch.offset(record), at);
         if (plan.losses().isLostAfter(key, at)) {
-          owner.engine().fates().add(new Fates.Fate(key, at, /* lost= */ false));
+          owner.engine().ended().add(new EndedSubscriptions.Fate(key, at, /* lost= */ false));
         }
       }
     }
@@ -388,7 +385,7 @@ public final class Rebuilder {
     }
 
     private void awaitDisk() {
-      if (matching.isHeld()) {
+      if (host.isHeld()) {
         env.loop().schedule(DISK_POLL_MILLIS, this::awaitDisk);
       } else {
         reader.resume();

@@ -29,7 +29,7 @@ final class Needs {
   private static final int ENTRY_BYTES = 64;
 
   /** With twenty posts. */
-  private static final int SOUNDING_BYTES = 1500;
+  private static final int WAKE_ANSWER_BYTES = 1500;
 
   /** Takes a few milliseconds. The engine keeps the rest for the next turn. */
   private static final int DRAINED_A_TURN = 8192;
@@ -98,7 +98,7 @@ final class Needs {
   private final LongOpenHashSet apart = new LongOpenHashSet(0);
 
   /** Of those whose wakes are on their way through the log. */
-  private final Long2ObjectOpenHashMap<Sounding> soundings = new Long2ObjectOpenHashMap<>(0);
+  private final Long2ObjectOpenHashMap<WakeAnswer> wakeAnswers = new Long2ObjectOpenHashMap<>(0);
 
   /** Of those that were short when last looked at, oldest first. */
   private final Long2ObjectLinkedOpenHashMap<Spell> spells = new Long2ObjectLinkedOpenHashMap<>(0);
@@ -159,7 +159,7 @@ final class Needs {
     }
     asked.trim();
     apart.trim();
-    soundings.trim();
+    wakeAnswers.trim();
     spells.trim();
   }
 
@@ -211,13 +211,13 @@ final class Needs {
     return apart.remove(want.subscription());
   }
 
-  void keep(Sounding sounding) {
-    soundings.put(sounding.asleep().subscription(), sounding);
+  void keep(WakeAnswer wakeAnswer) {
+    wakeAnswers.put(wakeAnswer.asleep().subscription(), wakeAnswer);
   }
 
   /** It is given once, so a fill that the log refuses is asked for afresh. */
-  @Nullable Sounding takeSounding(Want want) {
-    return soundings.remove(want.subscription());
+  @Nullable WakeAnswer takeWakeAnswer(Want want) {
+    return wakeAnswers.remove(want.subscription());
   }
 
   /** Whether the widen for which a want was taken is still open. */
@@ -267,7 +267,7 @@ final class Needs {
     noteShort(subscription, want, nowMillis);
     if (want == null) {
       apart.remove(subscription);
-      soundings.remove(subscription);
+      wakeAnswers.remove(subscription);
     }
     return want;
   }
@@ -327,7 +327,7 @@ final class Needs {
 
   long bytes() {
     return (long) ENTRY_BYTES * (queued() + asked.size() + spells.size())
-        + (long) SOUNDING_BYTES * soundings.size();
+        + (long) WAKE_ANSWER_BYTES * wakeAnswers.size();
   }
 
   private Queue queue(Urgency urgency) {

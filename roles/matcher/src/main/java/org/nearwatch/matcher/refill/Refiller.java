@@ -70,7 +70,7 @@ public final class Refiller {
   private final Loop loop;
   private final FeedWriter writer;
   private final StoreClient store;
-  private final Arrears arrears;
+  private final LateFills lateFills;
   private final RefillTime refillTime = new RefillTime();
   private final SortedMap<Integer, Needs> byGroup = new TreeMap<>();
 
@@ -102,8 +102,8 @@ public final class Refiller {
     this.loop = loop;
     this.writer = writer;
     this.store = store;
-    arrears =
-        new Arrears(
+    lateFills =
+        new LateFills(
             () -> (long) awaited.passedOver.size() + urgent.passedOver.size(), loop.nowMillis());
   }
 
@@ -221,7 +221,7 @@ public final class Refiller {
         .figure("refills_queued", wanting.stream().mapToLong(Needs::queued).sum())
         .figure("subscriptions_short", waiting)
         .figure(Signal.SHORT_WAIT_MILLIS, longest);
-    arrears.report(status, loop.nowMillis());
+    lateFills.report(status, loop.nowMillis());
     if (longest >= LATE_MILLIS) {
       status.trouble(
           Trouble.Harm.LATE,
@@ -285,7 +285,7 @@ public final class Refiller {
     }
 
     private void wake(Needs needs, List<Round.Wake> due) {
-      due.stream().map(Round.Wake::sounding).filter(Objects::nonNull).forEach(needs::keep);
+      due.stream().map(Round.Wake::wakeAnswer).filter(Objects::nonNull).forEach(needs::keep);
       if (!due.isEmpty()) {
         var entries = due.stream().map(each -> each.want().widenEntry(each.rank())).toList();
         write(
@@ -379,7 +379,7 @@ public final class Refiller {
       fills += wants.size();
       long ofShort = wants.stream().filter(Want::isShort).count();
       shortFills += ofShort;
-      arrears.onFilled(ofShort, wanting, loop.nowMillis());
+      lateFills.onFilled(ofShort, wanting, loop.nowMillis());
     }
     if (!isRunning(needs)) {
       back.run();

@@ -44,7 +44,7 @@ final class Round {
     int answer = -1;
 
     /** With one, the question is its want's alone. */
-    @Nullable Sounding sounding;
+    @Nullable WakeAnswer wakeAnswer;
 
     Asked(Want first) {
       shared = new SharedQuestion(first);
@@ -55,7 +55,7 @@ final class Round {
   record Answered(FillDraft fill, List<Wake> wakes, List<Want> unserved) {}
 
   /** A sleeper, the rank within which its list would be full, and what is kept for its fill. */
-  record Wake(Want want, double rank, @Nullable Sounding sounding) {}
+  record Wake(Want want, double rank, @Nullable WakeAnswer wakeAnswer) {}
 
   final Map<Needs, List<Want>> widening = new LinkedHashMap<>();
   private final List<Asking> asking = new ArrayList<>();
@@ -84,18 +84,18 @@ final class Round {
       widening.computeIfAbsent(needs, _ -> new ArrayList<>()).add(want);
       return;
     }
-    Sounding sounding = needs.takeSounding(want);
+    WakeAnswer wakeAnswer = needs.takeWakeAnswer(want);
     Asked question =
-        sounding != null && sounding.serves(want) && standing.mayBuildOn(sounding.readAt())
-            ? askOnFrom(sounding, want)
+        wakeAnswer != null && wakeAnswer.serves(want) && standing.mayBuildOn(wakeAnswer.readAt())
+            ? askOnFrom(wakeAnswer, want)
             : askInFull(needs, want);
     asking.add(new Asking(needs, want, question));
     lastWiden = Math.max(lastWiden, want.widen());
   }
 
-  private Asked askOnFrom(Sounding sounding, Want want) {
+  private Asked askOnFrom(WakeAnswer wakeAnswer, Want want) {
     Asked question = new Asked(want);
-    question.sounding = sounding;
+    question.wakeAnswer = wakeAnswer;
     questions.add(question);
     strangers++;
     return question;
@@ -159,7 +159,7 @@ final class Round {
       } else {
         each.answer = all.size();
         Question whole = each.shared.question();
-        all.add(each.sounding == null ? whole : each.sounding.narrow(whole));
+        all.add(each.wakeAnswer == null ? whole : each.wakeAnswer.narrow(whole));
       }
     }
     surveys.forEach(survey -> all.add(survey.question()));
@@ -205,7 +205,7 @@ final class Round {
     if (question.answer >= 0) {
       List<StoredMatch> answer = answers.get(question.answer).orElseThrow();
       return question.shared.shareOf(
-          asking.want(), question.sounding == null ? answer : question.sounding.with(answer));
+          asking.want(), question.wakeAnswer == null ? answer : question.wakeAnswer.with(answer));
     }
     SharedQuestion.Share share = Survey.shareOf(asking.want(), question.surveys);
     if (share == null) {
@@ -224,7 +224,7 @@ final class Round {
   long readAt(long position) {
     long least = surveys.stream().mapToLong(Survey::readAt).reduce(position, Math::min);
     for (Asked each : questions) {
-      least = each.sounding == null ? least : Math.min(least, each.sounding.readAt());
+      least = each.wakeAnswer == null ? least : Math.min(least, each.wakeAnswer.readAt());
     }
     return least;
   }
@@ -252,8 +252,8 @@ final class Round {
       } else if (want.isAsleep()) {
         // A crowd does better to share a question again.
         boolean isAlone = each.question().answer >= 0 && !each.question().shared.isShared();
-        var sounding = isAlone ? new Sounding(want, share.matches(), position) : null;
-        answered.wakes().add(new Wake(want, share.bound().rank(), sounding));
+        var wakeAnswer = isAlone ? new WakeAnswer(want, share.matches(), position) : null;
+        answered.wakes().add(new Wake(want, share.bound().rank(), wakeAnswer));
       } else {
         answered.fill().add(want, share);
       }

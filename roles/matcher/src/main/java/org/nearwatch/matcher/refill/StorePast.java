@@ -43,6 +43,8 @@ public final class StorePast implements Hindsight {
 
   private static final int MOST_PREVIEWS_QUEUED = StoreProtocol.MAX_ITEMS;
 
+  private static final int FEW_PREVIEWS = MOST_PREVIEWS_QUEUED / 4;
+
   /** A stream stands still for an answer, and must keep within the 2 s. */
   private static final long PROMPT_MILLIS = 500;
 
@@ -130,9 +132,16 @@ public final class StorePast implements Hindsight {
   @Override
   public Hindsight forPreviews() {
     if (previews == null) {
-      previews = new StorePast(loop, store, backlog, MOST_PREVIEW_CALLS, MOST_PREVIEWS_QUEUED);
+      previews =
+          new StorePast(
+              loop, store, this::backlogForPreviews, MOST_PREVIEW_CALLS, MOST_PREVIEWS_QUEUED);
     }
     return previews;
+  }
+
+  /** A few take the fills nothing, and would otherwise wait behind all of them. */
+  private Backlog backlogForPreviews() {
+    return previews != null && previews.queued.size() < FEW_PREVIEWS ? Backlog.NONE : backlog.get();
   }
 
   @Override

@@ -77,7 +77,7 @@ public final class Checkpointer {
     this.loop = loop;
     this.storage = storage;
     this.copies = copies;
-    turns = new Turns(self, periodMillis);
+    turns = new Turns(self, periodMillis, storage::checkpointBytes);
     this.plan = plan;
     this.reclaimer = reclaimer;
     pollsALook = Math.min(MOST_POLLS_A_LOOK, periodMillis / LOOKS_A_PERIOD / LONGEST_POLL_MILLIS);

@@ -6,7 +6,7 @@ import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
-import org.nearwatch.matcher.Reconciler;
+import org.nearwatch.core.plan.Plan;
 import org.nearwatch.matcher.copy.Copies;
 import org.nearwatch.matcher.disk.Claims;
 import org.nearwatch.matcher.disk.Storage;
@@ -49,11 +49,21 @@ public final class Reclaimer {
   /** Longer than the retries of a refused write, so that they are tried before falling back. */
   private static final long PATIENCE_MILLIS = 1500;
 
+  /** Whoever knows which groups this matcher is to hold. */
+  public interface Claimant {
+    boolean hasPlan();
+
+    Plan plan();
+
+    /** The bodies that must stay. */
+    Claims claims();
+  }
+
   private final Loop loop;
   private final Storage storage;
   private final DiskMeter disk;
   private final Copies copies;
-  private final Reconciler reconciler;
+  private final Claimant claimant;
   private final long periodMillis;
   private final ErasingRounds erasing;
 
@@ -74,14 +84,14 @@ public final class Reclaimer {
       Storage storage,
       DiskMeter disk,
       Copies copies,
-      Reconciler reconciler,
+      Claimant claimant,
       long periodMillis,
       Erasure erasure) {
     loop = env.loop();
     this.storage = storage;
     this.disk = disk;
     this.copies = copies;
-    this.reconciler = reconciler;
+    this.claimant = claimant;
     this.periodMillis = periodMillis;
     erasing = new ErasingRounds(env, erasure);
 
@@ -120,12 +130,12 @@ public final class Reclaimer {
   /** {@code mayCompact} is false while a checkpoint relies on bodies that nothing claims. */
   void review(boolean mayCompact) {
     disk.trimBallast();
-    if (reconciler.hasPlan() && reconciler.plan().hasStore()) {
+    if (claimant.hasPlan() && claimant.plan().hasStore()) {
       erasing.review();
     }
     if (!storage.isCompacting()) {
       // Until the log has vouched for the disk, it may have to go back to an earlier release.
-      if (mayCompact && reconciler.hasPlan() && isCompactionDue()) {
+      if (mayCompact && claimant.hasPlan() && isCompactionDue()) {
         compact();
       }
     } else if (isShort() || isCompactionDue()) {
@@ -171,13 +181,13 @@ public final class Reclaimer {
     boolean urgent = isShort();
     Thoroughness thoroughness = urgent ? Thoroughness.SHORT_OF_SPACE : Thoroughness.USUAL;
     boolean erases = erasing.begin();
-    if (reconciler.plan().hasStore()) {
+    if (claimant.plan().hasStore()) {
       // The stock, and what a dropped copy left, could otherwise stay in memory for any time.
       storage.bodies().seal();
     }
     storage.compact(
         copies.needs(),
-        isShedding() ? Claims.NONE : reconciler.claims(),
+        isShedding() ? Claims.NONE : claimant.claims(),
         erases ? Thoroughness.ERASING : thoroughness,
         urgent ? 0 : (long) (SPREAD * (double) periodMillis),
         () -> {

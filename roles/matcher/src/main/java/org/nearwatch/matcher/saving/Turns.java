@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.plan.Group;
@@ -29,6 +30,16 @@ final class Turns {
    */
   private static final int MATCHERS_A_PERIOD = 75;
 
+  /**
+   * What a position takes in the feed, roughly. A period also ends once its feed is as large as all
+   * matchers' checkpoints, so a small cluster does not replay many times its own state. See
+   * journal/restart-by-processor-time.md.
+   */
+  private static final int BYTES_A_POSITION = 128;
+
+  /** So many are replayed in a moment, which is not worth a sync for each copy. */
+  private static final long LEAST_PERIOD_POSITIONS = 1 << 17;
+
   /** Spreads any run of group ids evenly over a period. */
   private static final double GOLDEN_RATIO = 0.6180339887498949;
 
@@ -40,6 +51,7 @@ final class Turns {
 
   private final String self;
   private final long periodMillis;
+  private final LongSupplier checkpointBytes;
 
   /** When each copy last stood at its checkpoint, by the wall clock. */
   private Map<Copy, Long> savedAtMillis = Map.of();
@@ -64,7 +76,8 @@ final class Turns {
     }
   }
 
-  Turns(String self, long periodMillis) {
+  Turns(String self, long periodMillis, LongSupplier checkpointBytes) {
+    this.checkpointBytes = checkpointBytes;
     this.self = self;
     this.periodMillis = periodMillis;
   }
@@ -113,13 +126,16 @@ final class Turns {
     return oldest;
   }
 
-  /** It grows in whole steps, since each change shifts every phase. */
+  /** It changes in whole steps, since each change shifts every phase. */
   private long periodPositions(Plan plan) {
     if (plan.version() != countedAtVersion) {
       countedAtVersion = plan.version();
       matchers = plan.withRole(Role.MATCHER).size();
     }
-    return PERIOD_POSITIONS * Math.max(1, matchers / MATCHERS_A_PERIOD);
+    return Math.clamp(
+        2 * Long.highestOneBit(matchers * checkpointBytes.getAsLong() / BYTES_A_POSITION),
+        LEAST_PERIOD_POSITIONS,
+        PERIOD_POSITIONS * Math.max(1, matchers / MATCHERS_A_PERIOD));
   }
 
   private static Span longest(Span... spans) {

@@ -1,4 +1,4 @@
-/** Chooses which subscriptions sleep, and says which are in use. Start with {@code Bedtime}. */
+/** Chooses which subscriptions sleep, and says which are in use. Start with {@code SleepWriter}. */
 @NullMarked
 package org.nearwatch.matcher.sleep;
 

@@ -97,8 +97,8 @@ final class Seeds {
           engine
               .split(key -> isWanted(key) && !Lineage.names(engine, key, body -> body > kept))
               .matching();
-      seed.fates().keepOnly(fate -> fate.position() <= kept);
-      seed.fates().noteThrough(after);
+      seed.ended().keepOnly(fate -> fate.position() <= kept);
+      seed.ended().noteThrough(after);
       return seed;
     }
 

@@ -48,7 +48,7 @@ final class SnapshotExport implements Lender.Upload {
     WireWriter begin = Message.BEGIN.start().varint(snapshot.position()).varint(snapshot.length());
     link.send(
         FeedMark.Point.writeIfKnown(snapshot.point(), begin)
-            .i64(storage.tips().lastRunAt(snapshot.point())));
+            .i64(storage.stretchEnds().lastRunAt(snapshot.point())));
     loop.offloadChore(
         () -> PositionList.of(snapshot.bodies()).toArray(),
         sorted -> {

@@ -196,7 +196,7 @@ public final class SnapshotImport extends Download implements FeedCheck.Listener
       return;
     }
     if (point != null) {
-      storage.tips().begin(point, sourcesRun);
+      storage.stretchEnds().begin(point, sourcesRun);
     }
     loop.offloadChore(this::decode, this::install, this::onUnusable);
   }

@@ -87,7 +87,7 @@ class RoundTest {
     var _ = first.questions();
     var old = List.of(new StoredMatch(0.2, 30, 0, 0, 0), new StoredMatch(0.3, 101, 0, 0, 0));
     needs.keep(
-        first.shareOut(List.of(Optional.of(old)), 100).get(needs).wakes().getFirst().sounding());
+        first.shareOut(List.of(Optional.of(old)), 100).get(needs).wakes().getFirst().wakeAnswer());
 
     Round second = new Round(standing);
     second.add(

@@ -105,6 +105,19 @@ class StorePastTest {
   }
 
   @Test
+  void aFewPreviewsPassABacklogButACrowdIsLeftToItsFills() {
+    backlog = Backlog.WATCHED;
+    int asked = 0;
+    for (; past.forPreviews().isPromptForAll(); asked++) {
+      past.forPreviews().recall(question(SHORT, 10 + asked), _ -> {});
+      world.runFor(1);
+    }
+
+    assertThat(calls).hasSize(2);
+    assertThat(asked).isEqualTo(10);
+  }
+
+  @Test
   void fewCallsAreOpenAndAQueueThatStandsIsNotPrompt() {
     for (int to = 10; to < 20; to++) {
       recall(to);
@@ -131,16 +144,20 @@ class StorePastTest {
     assertThat(answers).containsExactly(TOLD, UNTOLD);
   }
 
+  private static Retrospect question(DatedResult own, long to) {
+    var facts = SubscribeFacts.plain(1, /* existing= */ true, 1);
+    byte[] subscribe = Records.subscribe(0, 0, 1, "lamp".getBytes(UTF_8), facts, new byte[4]);
+    return new Retrospect(1, subscribe, 1, 1, to, own);
+  }
+
   private void recall(long... positions) {
     recall(SHORT, positions);
   }
 
   private void recall(DatedResult own, long... positions) {
-    var facts = SubscribeFacts.plain(1, /* existing= */ true, 1);
-    byte[] subscribe = Records.subscribe(0, 0, 1, "lamp".getBytes(UTF_8), facts, new byte[4]);
     for (long to : positions) {
       past.recall(
-          new Retrospect(1, subscribe, 1, 1, to, own),
+          question(own, to),
           result ->
               answers.add(
                   result == null

@@ -19,10 +19,18 @@ import org.nearwatch.matcher.copy.Copy;
 class TurnsTest {
   private static final List<String> HOLDERS = List.of("a", "b");
 
-  @ParameterizedTest(name = "{0} positions a millisecond make a period of {1} ms on {2} matchers")
-  @CsvSource({"40, 90000, 2", "200, 40000, 2", "650, 90000, 600"})
-  void oneCopyIsAlwaysWithinHalfAPeriodOfItsCheckpoint(long rate, long period, int matchers)
-      throws Exception {
+  @ParameterizedTest(
+      name = "{0} positions a millisecond make a period of {1} ms on {2} matchers of {3} bytes")
+  @CsvSource({
+    "40, 90000, 2, 600000000",
+    "200, 40000, 2, 600000000",
+    "650, 90000, 600, 20000000",
+    "16, 16384, 3, 10000000",
+    "16, 8192, 3, 1000",
+    "1, 90000, 3, 1000"
+  })
+  void oneCopyIsAlwaysWithinHalfAPeriodOfItsCheckpoint(
+      long rate, long period, int matchers, long bytes) throws Exception {
     List<Step> steps = new ArrayList<>();
     for (int i = 0; i < matchers; i++) {
       String name = i < HOLDERS.size() ? HOLDERS.get(i) : "m" + i;
@@ -32,7 +40,7 @@ class TurnsTest {
     steps.add(new Step.SetCopies(2));
     steps.add(new Step.AddLane(new Branch.Leaf(1), List.of(HOLDERS)));
     Plan plan = Plan.EMPTY.apply(new PlanChange(0, steps), 1);
-    List<Turns> turns = HOLDERS.stream().map(name -> new Turns(name, 90_000)).toList();
+    List<Turns> turns = HOLDERS.stream().map(name -> new Turns(name, 90_000, () -> bytes)).toList();
     List<Copy> copies = HOLDERS.stream().map(_ -> Copy.newborn(1, 0, 0, null)).toList();
 
     int saved = 0;

@@ -9,13 +9,10 @@ import org.nearwatch.core.wire.WireWriter;
 final class BlockWriter {
   private static final int CHUNK_BYTES = SegmentFile.CHUNK_BLOCKS * SegmentFile.BLOCK_BYTES;
 
-  /** A log node on the same disk waits behind all that one sync writes. */
-  private static final int CHUNKS_A_SYNC = 32;
-
   private final DiskFile file;
   private final long salt;
   private final WireWriter content = new WireWriter();
-  private final WireWriter chunk = new WireWriter();
+  private final WireWriter stored = new WireWriter();
   private final BitSet spoilt = new BitSet();
   private long written;
 
@@ -52,6 +49,7 @@ final class BlockWriter {
   /** Makes the file's bytes durable. */
   void finish() throws IOException {
     flush(content.size());
+    file.append(stored.array(), 0, stored.size());
     file.sync();
   }
 
@@ -62,18 +60,23 @@ final class BlockWriter {
       long block = written >> SegmentFile.BLOCK_BITS;
       int checksum = SegmentFile.checksum(salt, block, data, at, size);
       // Three bits are wrong, which no BitCorrection takes for one.
-      chunk.raw(data, at, size).i32(spoilt.get((int) block) ? checksum ^ 7 : checksum);
+      stored.raw(data, at, size).i32(spoilt.get((int) block) ? checksum ^ 7 : checksum);
       at += size;
       written += size;
-      if (at == bytes || written % CHUNK_BYTES == 0) {
-        file.append(chunk.array(), 0, chunk.size());
-        chunk.clear();
-      }
-      if (written % (CHUNKS_A_SYNC * CHUNK_BYTES) == 0) {
-        file.sync();
+      if (stored.size() >= DiskFile.HUGE_PAGE_BYTES) {
+        appendPage();
       }
     }
     int rest = content.size() - bytes;
     content.clear().raw(data, bytes, rest);
+  }
+
+  private void appendPage() throws IOException {
+    byte[] data = stored.array();
+    int rest = stored.size() - DiskFile.HUGE_PAGE_BYTES;
+    file.append(data, 0, DiskFile.HUGE_PAGE_BYTES);
+    stored.clear().raw(data, DiskFile.HUGE_PAGE_BYTES, rest);
+    // A log node on the same disk waits behind all that one sync writes.
+    file.sync();
   }
 }

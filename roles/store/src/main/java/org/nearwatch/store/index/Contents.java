@@ -44,6 +44,8 @@ public final class Contents {
     default void removed(long position) {}
   }
 
+  private static final int LIVE_FOR_A_REMOVED = 32;
+
   private final int shard;
 
   /** Oldest first: segments, then tails that are being written, and last the tail that grows. */
@@ -384,6 +386,16 @@ public final class Contents {
   public void age() {
     removes.age();
     runs.forEach(run -> run.states.age());
+  }
+
+  /**
+   * Whether to put off an {@link #age} would cost little disk and searching. Those from before the
+   * last one may be twice as many, or it would forget at once what had just made it due.
+   */
+  public boolean keepsFewRemoved() {
+    long newer = runs.stream().mapToLong(run -> run.states.count(States.REMOVED)).sum();
+    long older = runs.stream().mapToLong(run -> run.states.count(States.AGED)).sum();
+    return LIVE_FOR_A_REMOVED * Math.max(newer, older / 2) < posts + subscribes;
   }
 
   /** The record at a position, live or not, or null if it is not kept. */

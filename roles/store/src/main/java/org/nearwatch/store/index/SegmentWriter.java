@@ -67,7 +67,7 @@ final class SegmentWriter {
     IndexSegment old = hole.from();
     byte kind = old.kind(hole.doc());
     addRow(position, kind, hole.latE7(), hole.lonE7());
-    // By this much of each record, Remains can find the rows.
+    // By this much of each record, ReadableRecords can find the rows.
     out.next().u8(kind).i32(hole.latE7()).i32(hole.lonE7());
     out.addBadBlock();
     if (kind == Records.POST) {

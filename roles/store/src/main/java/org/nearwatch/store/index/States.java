@@ -6,7 +6,10 @@ import java.util.function.IntConsumer;
 
 /** Two bits for each of a run's docs: live, removed, removed before the last ageing, or gone. */
 final class States {
-  private static final int REMOVED = 1;
+  static final int REMOVED = 1;
+
+  /** It was removed before the last ageing. */
+  static final int AGED = 2;
 
   /** It was removed before the last ageing but one, and the next rewrite leaves it out. */
   private static final int GONE = 3;
@@ -32,7 +35,7 @@ final class States {
   }
 
   static States unpack(byte[] packed) {
-    return new States(packed.clone(), countGone(packed));
+    return new States(packed.clone(), count(packed, GONE));
   }
 
   /** The array is its own. */
@@ -73,6 +76,11 @@ final class States {
     return gone;
   }
 
+  /** How many docs are in a state of removal. */
+  int count(int state) {
+    return count(packed, state);
+  }
+
   void remove(int doc) {
     set(doc, REMOVED);
   }
@@ -86,7 +94,7 @@ final class States {
     for (int at = 0; at < packed.length; at++) {
       packed[at] += (byte) ((packed[at] ^ (packed[at] >> 1)) & LOW_BITS);
     }
-    gone = countGone(packed);
+    gone = count(packed, GONE);
   }
 
   /** Gives the docs whose states have changed since a copy was made. */
@@ -108,10 +116,11 @@ final class States {
     gone += state == GONE ? 1 : 0;
   }
 
-  private static int countGone(byte[] packed) {
+  private static int count(byte[] packed, int state) {
     int count = 0;
     for (byte four : packed) {
-      count += Integer.bitCount(four & (four >> 1) & LOW_BITS);
+      int differs = four ^ (state * LOW_BITS);
+      count += Integer.bitCount(~(differs | (differs >> 1)) & LOW_BITS);
     }
     return count;
   }
