@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.nearwatch</groupId>
   <artifactId>nearwatch</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
   <name>Nearwatch</name>
   <description>Standing k-nearest keyword subscriptions over a feed of posts, exact and replicated.</description>

@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Nearwatch
-  version: 0.6.0
+  version: 0.7.0
   description: Standing k-nearest keyword subscriptions. api.md introduces them, and reference/ explains how they behave.
   license: { name: Apache-2.0, identifier: Apache-2.0 }
 servers:

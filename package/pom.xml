@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.nearwatch</groupId>
     <artifactId>nearwatch</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>nearwatch-package</artifactId>
   <description>The archive that is shipped, and the test of the directions between modules.</description>

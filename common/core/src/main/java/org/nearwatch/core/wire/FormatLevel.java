@@ -18,7 +18,7 @@ public final class FormatLevel {
           + " all on the new release. Or finalize it on 0.5.0 first";
 
   /** The highest that this release knows. */
-  private static final int NEWEST = 3;
+  private static final int NEWEST = 4;
 
   private final int newest;
   private final IntPredicate mark;
