@@ -3,7 +3,6 @@ package org.nearwatch.feed;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
@@ -105,11 +104,16 @@ final class Batch {
     return new Outcome(status, at, key, "", effect);
   }
 
-  /** Whether an edit among the last so many outcomes was stale, and must not be overtaken. */
-  boolean isHeldUp(int newest) {
-    return IntStream.range(outcomes.size() - newest, outcomes.size())
-        .anyMatch(
-            i -> outcomes.get(i).status() == Status.STALE && Edit.leads(writes.get(i).record(), 0));
+  /** Why the rest must not be sent after the last so many outcomes, or null if it may. */
+  @Nullable Status stopAmong(int newest) {
+    for (int i = outcomes.size() - newest; i < outcomes.size(); i++) {
+      Status status = outcomes.get(i).status();
+      if (status == Status.UNKNOWN
+          || (status == Status.STALE && Edit.leads(writes.get(i).record(), 0))) {
+        return status;
+      }
+    }
+    return null;
   }
 
   private static SubscriptionKey readKey(WireReader in, Write write, long at) {

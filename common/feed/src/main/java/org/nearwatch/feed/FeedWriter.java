@@ -31,8 +31,8 @@ public final class FeedWriter {
    * There is a link to every log node, and a new leader announces itself, so a frozen leader costs
    * one election and no time-out. Every write carries a key, the user's or one made here, which
    * makes resending blindly safe. A request is applied whole, only one of its sendings stores
-   * anything, and a batch's next request leaves
-   * only after the last was answered: that is why its positions rise whatever is lost or resent.
+   * anything, and a batch's next request leaves only after the last was answered with no write in
+   * doubt: that is why its positions rise whatever is lost or resent.
    */
 
   /** Room for an election and a second one, with the resending after each. */
@@ -279,8 +279,11 @@ public final class FeedWriter {
     }
     long id = nextId++;
     WireWriter message = new WireWriter(bytes + 32).varint(id).varint(to - from);
+    long firstAttempt = nextWrite;
     for (Write write : batch.writes.subList(from, to)) {
-      long attempt = nextWrite++;
+      Outcome.Stray stray = write.stray();
+      long attempt = stray == null ? nextWrite : stray.attempt();
+      nextWrite++;
       message.i64(write.isKeyed() ? write.key() : Terms.mix(attempt));
       message.i64(Fingerprint.withAttempt(write.isKeyed() ? write.check() : ownKeyCheck, attempt));
       message.i64(write.digest()).bytes(write.record());
@@ -291,8 +294,8 @@ public final class FeedWriter {
         && batch.writes.stream().anyMatch(Batch::isSubscribe)) {
       message.u8(2).list(batch.closed.groups(), (group, out) -> out.varint(group));
     }
-    Request request =
-        new Request(id, batch, to, message, loop.nowMillis() + GIVE_UP_MILLIS, position);
+    long deadlineMillis = loop.nowMillis() + GIVE_UP_MILLIS;
+    Request request = new Request(id, batch, to, message, deadlineMillis, firstAttempt, position);
     List<WriteFence.Span> fences = WriteFence.Span.allOf(batch.writes.subList(from, to));
     if (!fences.isEmpty()) {
       message.u8(3).list(fences, WriteFence.Span::write);
@@ -386,7 +389,9 @@ public final class FeedWriter {
     Batch batch = request.batch;
     List<Outcome> outcomes = new ArrayList<>();
     for (Write write : batch.writes.subList(batch.outcomes.size(), request.to)) {
-      outcomes.add(batch.readOutcome(in, write, request.sends > 1, request.seen));
+      Outcome outcome = batch.readOutcome(in, write, request.isResent(), request.seen);
+      boolean mayStray = outcome.status() == Status.STALE && request.isResent();
+      outcomes.add(mayStray ? Outcome.stale(request.strayOf(write, outcomes.size())) : outcome);
     }
     batch.floor = request.isBarrier() ? in.varlong() : end;
     take(id);
@@ -404,10 +409,13 @@ public final class FeedWriter {
     batch.end = end;
     // A retry whose attempt bits are by chance those of the first try looks like a resend, and the
     // rest of its request is passed over. Nothing was stored, so it goes again with other bits.
-    if (request.sends > 1 || outcomes.stream().noneMatch(each -> each.status() == Status.UNKNOWN)) {
+    if (request.isResent()
+        || outcomes.stream().noneMatch(each -> each.status() == Status.UNKNOWN)) {
       batch.outcomes.addAll(outcomes);
-      if (batch.outcomes.size() < batch.writes.size() && batch.isHeldUp(outcomes.size())) {
-        fail(batch, Status.STALE);
+      Status stop =
+          batch.outcomes.size() < batch.writes.size() ? batch.stopAmong(outcomes.size()) : null;
+      if (stop != null) {
+        fail(batch, stop);
         return;
       }
     }
@@ -484,7 +492,7 @@ public final class FeedWriter {
           long id = in.varlong();
           String cause = in.string();
           Request request = take(id);
-          if (request != null && request.sends > 1) {
+          if (request != null && request.isResent()) {
             fail(request.batch, Status.UNKNOWN);
           } else if (request != null) {
             fail(request.batch, new Outcome(Status.DISK_FULL, 0, null, cause));
@@ -511,18 +519,46 @@ public final class FeedWriter {
     final WireWriter message;
     final long deadlineMillis;
 
-    /** How far the feed was known to go before this was first sent. */
-    final long seen;
+    final long firstAttempt;
 
+    /** How far the feed was known to go before this, or a stray that it follows, was first sent. */
+    long seen;
+
+    boolean followsStray;
     int sends;
 
-    Request(long id, Batch batch, int to, WireWriter message, long deadlineMillis, long seen) {
-      this.seen = seen;
+    Request(
+        long id,
+        Batch batch,
+        int to,
+        WireWriter message,
+        long deadlineMillis,
+        long firstAttempt,
+        long feedEnd) {
+      this.firstAttempt = firstAttempt;
+      seen = feedEnd;
+      for (Write write : batch.writes.subList(batch.outcomes.size(), to)) {
+        Outcome.Stray stray = write.stray();
+        if (stray != null) {
+          followsStray = true;
+          seen = Math.min(seen, stray.seen());
+        }
+      }
       this.id = id;
       this.batch = batch;
       this.to = to;
       this.message = message;
       this.deadlineMillis = deadlineMillis;
+    }
+
+    /** Whether the log may get its writes in another sending than the one that it answers. */
+    boolean isResent() {
+      return sends > 1 || followsStray;
+    }
+
+    Outcome.Stray strayOf(Write write, int index) {
+      Outcome.Stray earlier = write.stray();
+      return earlier == null ? new Outcome.Stray(firstAttempt + index, seen) : earlier;
     }
 
     boolean isBarrier() {

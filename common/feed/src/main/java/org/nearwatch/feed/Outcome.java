@@ -1,5 +1,6 @@
 package org.nearwatch.feed;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.SubscriptionKey;
 
@@ -17,6 +18,8 @@ import org.nearwatch.core.record.SubscriptionKey;
  *     otherwise 0
  * @param ageMillis of a fenced claim, how long ago its source's newest job began; otherwise 0
  * @param beganByMillis of a fenced claim, the time of day that the last claim named; otherwise 0
+ * @param stray of a stale write, the request of which another sending may yet reach the log;
+ *     otherwise null. See {@link Write#after}
  */
 public record Outcome(
     Status status,
@@ -26,7 +29,15 @@ public record Outcome(
     Edit.@Nullable Effect effect,
     long lifeEndMillis,
     long ageMillis,
-    long beganByMillis) {
+    long beganByMillis,
+    @Nullable Stray stray) {
+  /**
+   * How a write was named in a request that was sent more than once.
+   *
+   * @param seen how far the feed was known to go before the first sending
+   */
+  public record Stray(long attempt, long seen) {}
+
   /** The kinds of outcome. */
   public enum Status {
     /** A majority of log nodes has synced it. */
@@ -69,7 +80,7 @@ public record Outcome(
       @Nullable SubscriptionKey key,
       String reason,
       Edit.@Nullable Effect effect) {
-    this(status, position, key, reason, effect, 0, 0, 0);
+    this(status, position, key, reason, effect, 0, 0, 0, null);
   }
 
   public Outcome(Status status, long position, @Nullable SubscriptionKey key, String reason) {
@@ -81,11 +92,26 @@ public record Outcome(
   }
 
   public Outcome withLifeEnd(long millis) {
-    return new Outcome(status, position, key, reason, effect, millis, ageMillis, beganByMillis);
+    return new Outcome(
+        status, position, key, reason, effect, millis, ageMillis, beganByMillis, stray);
   }
 
   Outcome withNewestJob(long age, long beganBy) {
-    return new Outcome(status, position, key, reason, effect, lifeEndMillis, age, beganBy);
+    return new Outcome(status, position, key, reason, effect, lifeEndMillis, age, beganBy, stray);
+  }
+
+  static Outcome stale(Stray stray) {
+    return new Outcome(Status.STALE, 0, null, "", null, 0, 0, 0, stray);
+  }
+
+  /** The first that {@link #stopsLaterWrites}, or null. Duplicates may follow it. */
+  public static @Nullable Outcome firstStop(List<Outcome> outcomes) {
+    for (Outcome outcome : outcomes) {
+      if (outcome.stopsLaterWrites()) {
+        return outcome;
+      }
+    }
+    return null;
   }
 
   /** Whether the write is in the feed, at {@link #position}. */

@@ -40,6 +40,7 @@ public final class Write {
   private @Nullable Draft draft;
   private @Nullable WriteFence fence;
   private boolean hasNewId;
+  private Outcome.@Nullable Stray stray;
 
   /**
    * @param record a post, subscribe, unsubscribe, respell, widen, fill, {@link Edit} or {@link
@@ -106,6 +107,26 @@ public final class Write {
     digest = write.digest;
     fence = write.fence;
     hasNewId = write.hasNewId;
+    stray = write.stray;
+  }
+
+  /**
+   * This write, to be sent again after it was stale. It keeps the name that it has in a stray
+   * sending, so that the log takes the two for one request, and only one of them stores anything.
+   */
+  public Write after(Outcome stale) {
+    if (stale.stray() == null) {
+      return this;
+    }
+    var again = new Write(this, record, check);
+    again.draft = draft;
+    again.stray = stale.stray();
+    return again;
+  }
+
+  /** Null unless an earlier sending of it may yet reach the log. */
+  public Outcome.@Nullable Stray stray() {
+    return stray;
   }
 
   /** This write under a fence, if one is given and it has none of its own. */

@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -78,6 +77,8 @@ final class Editor {
 
   /** For the removes of all runs. The second half is kept for the first edit of each. */
   private static final int ALL_BYTES = 16 << 20;
+
+  private static final Outcome UNKNOWN = new Outcome(Status.UNKNOWN, 0, null);
 
   /** Asks one copy of a shard for its ids' live posts, oldest first. */
   interface Store {
@@ -268,7 +269,7 @@ final class Editor {
         Function<byte[], @Nullable Outcome> objection,
         FairShare.Log log,
         Consumer<List<Outcome>> done) {
-      this.writes = writes;
+      this.writes = new ArrayList<>(writes);
       this.beganMillis = beganMillis;
       this.isAwaited = isAwaited;
       this.objection = objection;
@@ -467,7 +468,7 @@ final class Editor {
       if (--openLookups > 0) {
         return;
       } else if (mayBeAbandoned.test(loop.nowMillis() - beganMillis)) {
-        end(new Outcome(Status.UNKNOWN, 0, null));
+        end(UNKNOWN);
       } else if (sendable == 0) {
         answered(List.of());
       } else {
@@ -493,8 +494,11 @@ final class Editor {
       }
       racesLost += lostRace ? 1 : 0;
       hasLostRace |= lostRace;
+      for (int i = settled.size(); i < answers.size(); i++) {
+        writes.set(outcomes.size() + i, writes.get(outcomes.size() + i).after(answers.get(i)));
+      }
       outcomes.addAll(settled);
-      Outcome stop = settled.stream().filter(Outcome::stopsLaterWrites).findAny().orElse(null);
+      Outcome stop = Outcome.firstStop(settled);
       if (stop != null) {
         end(stop);
       } else if (!lostRace && obstacle != null) {
@@ -510,7 +514,9 @@ final class Editor {
 
     private void end(Outcome ofTheRest) {
       release();
-      outcomes.addAll(Collections.nCopies(writes.size() - outcomes.size(), ofTheRest));
+      for (Write write : writes.subList(outcomes.size(), writes.size())) {
+        outcomes.add(write.stray() == null ? ofTheRest : UNKNOWN);
+      }
       lifeEnds.forEach((index, each) -> outcomes.set(index, each.addTo(outcomes.get(index))));
       done.accept(outcomes);
     }

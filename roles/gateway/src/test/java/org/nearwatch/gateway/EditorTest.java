@@ -24,10 +24,12 @@ import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.Renewal;
+import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.Edit;
 import org.nearwatch.feed.FeedWriter;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
+import org.nearwatch.feed.WriteProtocol;
 import org.nearwatch.gateway.json.Answers;
 import org.nearwatch.gateway.json.JsonOut;
 import org.nearwatch.gateway.json.Line;
@@ -39,11 +41,15 @@ import org.nearwatch.storage.Lookup;
 import org.nearwatch.storage.StoreClient;
 import org.nearwatch.storage.Stored;
 import org.nearwatch.testkit.KnownBug;
+import org.nearwatch.testkit.SimNetwork;
 import org.nearwatch.testkit.SimWorld;
 
 /** Puts and withdrawals against a real log, and a store whose answers take a while to arrive. */
 class EditorTest {
   private static final int LONG_POSTS = 80;
+  private static final String KEYED_PUT = put("a", "one").replace("{", "{'key':'k',");
+  private static final String SUBSCRIBE =
+      "{'op':'subscribe','lat':1,'lon':2,'k':1,'keywords':['delayed']}";
 
   private final SimWorld world = new SimWorld(1);
   private final SimLog log = new SimLog(world, Settings.DEFAULTS);
@@ -106,6 +112,62 @@ class EditorTest {
             "{'id':'a','position':10,'removed':false}",
             "{'id':'a','position':11}");
     assertThat(live).containsOnlyKeys(11L);
+  }
+
+  @Test
+  void aFirstSendingThatArrivesAfterTheEditsSecondRunStoresNothing() {
+    Runnable arrive = delayFirstSending();
+    var gateway = new Gateway(1);
+
+    List<String> answers = loseRaceOnResend(gateway, KEYED_PUT, SUBSCRIBE);
+    long answeredAt = end;
+    arrive.run();
+
+    assertThat(answers).hasSize(2).allMatch(each -> each.contains("position"));
+    assertThat(end).isEqualTo(answeredAt);
+  }
+
+  @Test
+  void writesThatAreGivenUpWhileTheirFirstSendingMayArriveAreInDoubt() {
+    var _ = delayFirstSending();
+    var gateway = new Gateway(1);
+    gateway.isAwaited = false;
+
+    loseRaceOnResend(gateway, KEYED_PUT, SUBSCRIBE);
+
+    assertThat(gateway.lastOutcomes).containsOnly(new Outcome(Outcome.Status.UNKNOWN, 0, null));
+  }
+
+  private List<String> loseRaceOnResend(Gateway gateway, String... lines) {
+    world.await("a leader", 1000, gateway.writer::hasLeader);
+    List<String> answers = new ArrayList<>();
+    gateway.send(answers, lines);
+    world.runFor(20);
+    new Gateway(2).run(put("a", "rival"));
+    world.network().resetLinks(new Address("gateway-1", 1));
+    world.await("the answers", 10_000, () -> !answers.isEmpty());
+    return answers;
+  }
+
+  /** Holds back the first request that has the subscribe, until the result is run. */
+  private Runnable delayFirstSending() {
+    List<byte[]> held = new ArrayList<>();
+    boolean[] isDue = {false};
+    byte[] barrier = new WireWriter().varint(1 << 20).varint(0).toBytes();
+    SimNetwork.Tap tap =
+        (_, to, message) -> {
+          if (held.isEmpty() && new String(message, UTF_8).contains("delayed")) {
+            held.add(message);
+            return barrier;
+          }
+          return isDue[0] && log.addresses().contains(to) ? held.getFirst() : message;
+        };
+    world.network().tap(WriteProtocol.SERVICE.name(), () -> tap);
+    return () -> {
+      isDue[0] = true;
+      new Gateway(3).writer.barrier(_ -> {});
+      world.runFor(500);
+    };
   }
 
   @Test
@@ -498,6 +560,7 @@ class EditorTest {
     final Editor editor;
     int lookups;
     boolean isAwaited = true;
+    List<Outcome> lastOutcomes = List.of();
 
     /** Of the edits that the log has yet to answer. */
     long sentBytes;
@@ -565,9 +628,11 @@ class EditorTest {
           env.loop().nowMillis(),
           () -> isAwaited,
           this::append,
-          outcomes ->
-              IntStream.range(0, json.length)
-                  .forEach(i -> answers.add(shown(lines.get(i), outcomes.get(i)))));
+          outcomes -> {
+            lastOutcomes = outcomes;
+            IntStream.range(0, json.length)
+                .forEach(i -> answers.add(shown(lines.get(i), outcomes.get(i))));
+          });
     }
 
     private Write withLifetime(Write write) {

@@ -19,6 +19,7 @@ import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
+import org.nearwatch.feed.Edit;
 import org.nearwatch.feed.FeedWriter;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
@@ -53,6 +54,20 @@ class ResendTest {
 
     assertThat(outcomes).containsExactly(new Outcome(UNKNOWN, 0, null), stored(2));
     assertThat(log.node(leader).position()).isEqualTo(WINDOW + 1);
+  }
+
+  @Test
+  void noLaterRequestOfABatchOvertakesWritesThatWerePassedOver() {
+    log.propose(Samples.firstPlanWithStore());
+    var stale = new Edit(Long.MAX_VALUE, new Edit.Name(1, 0), true, 0, List.of(), null);
+    List<Write> writes = new ArrayList<>(List.of(post("a"), new Write(stale.toRecord(), null)));
+    writes.addAll(posts("x".repeat(7000), 100));
+
+    List<Outcome> outcomes = resend(writes, () -> {});
+
+    assertThat(outcomes.getFirst()).isEqualTo(stored(2));
+    assertThat(outcomes.stream().skip(1)).containsOnly(new Outcome(UNKNOWN, 0, null));
+    assertThat(log.node(leader).position()).isEqualTo(2);
   }
 
   @Test

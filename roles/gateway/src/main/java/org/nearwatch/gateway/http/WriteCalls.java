@@ -7,7 +7,6 @@ import io.netty.util.concurrent.FastThreadLocal;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -181,29 +180,33 @@ final class WriteCalls {
     }
 
     private void stored(List<Line> run, List<Outcome> outcomes) {
-      Iterator<Outcome> each = outcomes.iterator();
+      int lastStored = outcomes.size() - 1;
+      while (lastStored >= 0 && outcomes.get(lastStored).status() != Outcome.Status.STORED) {
+        lastStored--;
+      }
+      int next = 0;
       for (Line line : run) {
         if (line instanceof Line.Good good) {
-          render(good, each.next());
+          render(good, outcomes.get(next), /* wasPassed= */ next++ < lastStored);
         } else if (line instanceof Line.Checked checked) {
           Answers.checked(out, checked);
         } else if (line instanceof Line.Bad(Problem problem)) {
           error(out, problem, null);
         }
       }
-      if (waiting.isEmpty() || outcomes.getLast().stopsLaterWrites()) {
+      if (waiting.isEmpty() || Outcome.firstStop(outcomes) != null) {
         answer(List.of(), Problem.unavailable(STOPPED));
       } else if (!exchange.isAnswered()) {
         storeRun();
       }
     }
 
-    private void render(Line.Good line, Outcome outcome) {
+    private void render(Line.Good line, Outcome outcome, boolean wasPassed) {
       Problem problem = Answers.problem(line, outcome);
       if (problem == null) {
         Answers.receipt(out, line.op(), Answers.id(line, outcome, seal), outcome);
       } else {
-        error(out, problem, Answers.mark(outcome));
+        error(out, problem, Answers.mark(outcome, wasPassed));
       }
     }
 

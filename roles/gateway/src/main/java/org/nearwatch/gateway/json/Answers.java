@@ -120,12 +120,18 @@ public final class Answers {
     return out.raw(duplicate ? ",\"duplicate\":true}\n" : "}\n");
   }
 
-  /** The field that tells a client which other writes may pass one that was refused, if any may. */
-  public static @Nullable String mark(Outcome outcome) {
+  /**
+   * The field that tells a client which other writes may pass one that was refused, if any may.
+   *
+   * @param wasPassed whether a later line was stored. The log has then turned this one away for a
+   *     cause of its own, which a lost answer had
+   */
+  public static @Nullable String mark(Outcome outcome, boolean wasPassed) {
     return switch (outcome.status()) {
       case REFUSED, UNSERVED -> "singly";
       case DISK_FULL -> "full";
-      default -> null;
+      case REJECTED -> wasPassed ? "singly" : null;
+      default -> wasPassed && outcome.stopsLaterWrites() ? "singly" : null;
     };
   }
 

@@ -393,9 +393,9 @@ public final class FairShare {
       request.account().onMatched(piece.estimate, allowance.aimMillis(), loop.nowMillis());
     }
     request.outcomes().addAll(outcomes);
-    if (request.outcomes().size() == request.writes().size()
-        || outcomes.getLast().stopsLaterWrites()) {
-      request.end(outcomes.getLast());
+    Outcome stop = Outcome.firstStop(outcomes);
+    if (stop != null || request.outcomes().size() == request.writes().size()) {
+      request.end(stop == null ? outcomes.getLast() : stop);
     } else if (isOverdue(request)) {
       settle(request, wantedMillis(List.of(request)));
     } else {

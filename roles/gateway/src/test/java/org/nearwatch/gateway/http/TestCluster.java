@@ -4,6 +4,7 @@ import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -47,9 +48,11 @@ import org.nearwatch.delivery.Bodies;
 import org.nearwatch.delivery.server.DeliveryServer;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.feed.FeedReader;
+import org.nearwatch.feed.WriteProtocol;
 import org.nearwatch.gateway.GatewayNode;
 import org.nearwatch.log.SimLog;
 import org.nearwatch.runtime.NodeRuntime;
+import org.nearwatch.testkit.SimNetwork;
 import org.nearwatch.testkit.SimWorld;
 
 /**
@@ -233,6 +236,34 @@ final class TestCluster implements AutoCloseable {
             log.addresses()
                 .forEach(each -> world.network().delayOneWay(each, GATEWAY.address(), millis));
     CompletableFuture.runAsync(delay, tasks::add).join();
+  }
+
+  /** The log's answer to the first request that has this text is lost with its link. */
+  void loseAnswerTo(String text) {
+    boolean[] isLost = {false};
+    SimNetwork.Tap tap =
+        (from, to, message) -> {
+          if (!isLost[0] && new String(message, StandardCharsets.UTF_8).contains(text)) {
+            isLost[0] = true;
+            world.network().delayOneWay(to, from, 3000);
+            node.loop()
+                .schedule(
+                    100,
+                    () -> {
+                      world.network().delayOneWay(to, from, 0);
+                      world.network().resetLinks(from);
+                    });
+          }
+          return message;
+        };
+    Runnable arm =
+        () -> {
+          world.network().tap(WriteProtocol.SERVICE.name(), () -> tap);
+          world.network().resetLinks(GATEWAY.address());
+          world.runFor(2000);
+          world.await("the log", 30_000, () -> node.whyNotReady() == null);
+        };
+    CompletableFuture.runAsync(arm, tasks::add).join();
   }
 
   void fillLogDisks() {
