@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Reach;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.engine.SubscriptionView;
@@ -161,7 +162,7 @@ public final class StoreFounding {
       copies.removeIf(record -> record.length == 0);
       if (copies.isEmpty()) {
         leftOut.add(position);
-      } else if (Records.kind(copies.getFirst(), 0) == Records.SUBSCRIBE) {
+      } else if (RecordKind.SUBSCRIBE.isAt(copies.getFirst(), 0)) {
         addSubscribe(position, copies.getFirst());
       } else {
         addPost(position, copies.getFirst());

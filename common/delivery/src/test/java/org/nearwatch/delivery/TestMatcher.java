@@ -13,6 +13,7 @@ import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.delivery.server.DeliveryServer;
 import org.nearwatch.engine.Engine;
@@ -202,10 +203,9 @@ final class TestMatcher {
   }
 
   private boolean concerns(int group, byte[] record, long position) {
-    return switch (Records.kind(record, 0)) {
-      case Records.SUBSCRIBE, Records.UNSUBSCRIBE ->
-          plan().locate(Records.key(record, 0, position)).id() == group;
-      case Records.PLAN, Records.NOTE -> false;
+    return switch (RecordKind.of(record, 0)) {
+      case SUBSCRIBE, UNSUBSCRIBE -> plan().locate(Records.key(record, 0, position)).id() == group;
+      case PLAN, NOTE -> false;
       default -> true;
     };
   }

@@ -3,7 +3,7 @@ package org.nearwatch.engine;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.RecordBatch;
-import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.StandIn;
 
@@ -56,7 +56,7 @@ final class BatchWords {
       if (!batch.isPostOrRemove(post)) {
         continue;
       }
-      if (batch.kind(post) == Records.REMOVE) {
+      if (batch.kind(post) == RecordKind.REMOVE) {
         subjects[post] = Removal.post(batch.array(post), batch.offset(post));
         hasBlindRemoves |= StandIn.isBlindRemove(batch.array(post), batch.offset(post));
       }

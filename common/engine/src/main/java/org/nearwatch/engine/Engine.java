@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.BlindExpiry;
 import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.Roll;
@@ -115,19 +116,19 @@ public final class Engine {
     int firstChange = 0;
     int post = 0;
     for (int change = 0; change < picks.changeCount(); change++) {
-      if (batch.kind(picks.change(change)) == Records.RESPELL) {
+      if (batch.kind(picks.change(change)) == RecordKind.RESPELL) {
         int firstPost = post;
         while (post < picks.postCount() && picks.post(post) < picks.change(change)) {
           post++;
         }
         applyChanges(batch, picks, firstChange, change);
-        push(batch, picks, firstPost, post, Records.POST);
+        push(batch, picks, firstPost, post, RecordKind.POST);
         Respells.apply(store, summaries, batch, picks.change(change));
         firstChange = change + 1;
       }
     }
     applyChanges(batch, picks, firstChange, picks.changeCount());
-    push(batch, picks, post, picks.postCount(), Records.POST);
+    push(batch, picks, post, picks.postCount(), RecordKind.POST);
   }
 
   /**
@@ -149,10 +150,10 @@ public final class Engine {
       judge.reaches.beginTick(lastPosition);
       applyChanges(batch, picks, firstChange, change);
       if (batch.hasRemoves()) {
-        push(batch, picks, firstPost, post, Records.REMOVE);
+        push(batch, picks, firstPost, post, RecordKind.REMOVE);
         removeBlindly(batch, picks, firstPost, post);
       }
-      push(batch, picks, firstPost, post, Records.POST);
+      push(batch, picks, firstPost, post, RecordKind.POST);
       judge.reaches.dateReturns(store.subscriptions);
     }
   }
@@ -196,17 +197,17 @@ public final class Engine {
         warmed = Queues.ofThisThread().lookahead.warm(store, batch, picks, i, to);
       }
       switch (batch.kind(pick)) {
-        case Records.SUBSCRIBE -> subscribe(batch, pick);
-        case Records.UNSUBSCRIBE -> departures |= unsubscribe(batch, pick);
-        case Records.WIDEN, Records.FILL -> new Refills(store, judge, summaries).apply(batch, pick);
-        case Records.REVISE -> new Revisions(store, judge, summaries).apply(batch, pick);
-        case Records.SLEEP, Records.KEEP ->
+        case SUBSCRIBE -> subscribe(batch, pick);
+        case UNSUBSCRIBE -> departures |= unsubscribe(batch, pick);
+        case WIDEN, FILL -> new Refills(store, judge, summaries).apply(batch, pick);
+        case REVISE -> new Revisions(store, judge, summaries).apply(batch, pick);
+        case SLEEP, KEEP ->
             departures |=
                 new Sleeps(store, judge, summaries)
                     .apply(
                         batch.position(pick),
                         Roll.read(batch.array(pick), batch.offset(pick), batch.length(pick)));
-        default -> {}
+        case RESPELL, POST, REMOVE, NOTE, PLAN, EDIT, CLAIM, REPOST -> {}
       }
     }
     if ((departures && store.isWasteful())
@@ -215,7 +216,7 @@ public final class Engine {
     }
   }
 
-  private void push(RecordBatch batch, Picks picks, int fromPost, int toPost, byte kind) {
+  private void push(RecordBatch batch, Picks picks, int fromPost, int toPost, RecordKind kind) {
     int from = picks.firstTerm(fromPost);
     int to = picks.firstTerm(toPost);
     if (from == to || store.size() == 0) {
@@ -223,7 +224,7 @@ public final class Engine {
     }
     Queues q = Queues.ofThisThread();
     q.words.follow(batch);
-    boolean removing = kind == Records.REMOVE;
+    boolean removing = kind == RecordKind.REMOVE;
     if (!removing) {
       store.filters.count(batch, picks.terms(), from, to, summaries);
     }
@@ -297,7 +298,7 @@ public final class Engine {
   public void adopt(RecordBatch subscribes, long position) {
     lastPosition = position;
     for (int i = 0; i < subscribes.size(); i++) {
-      if (subscribes.kind(i) == Records.REVISE) {
+      if (subscribes.kind(i) == RecordKind.REVISE) {
         new Revisions(store, judge, summaries).adopt(subscribes, i, position);
         continue;
       }
@@ -535,7 +536,7 @@ public final class Engine {
     return ended;
   }
 
-  /** Whether a {@link Records#RESPELL} would give its subscription a spelling. */
+  /** Whether a {@link RecordKind#RESPELL} would give its subscription a spelling. */
   public boolean gainsBy(byte[] respell) {
     return Respells.adds(store, respell);
   }

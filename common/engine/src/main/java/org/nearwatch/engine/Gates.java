@@ -4,7 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.AttributeCodes;
 import org.nearwatch.core.record.RecordBatch;
-import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.Terms;
 
@@ -86,7 +86,7 @@ final class Gates {
     int from = read(batch, post);
     int[] known = pairs.elements();
     int to = known[from - 1];
-    long all = from == to && batch.kind(post) == Records.REMOVE ? -1 : 0;
+    long all = from == to && batch.kind(post) == RecordKind.REMOVE ? -1 : 0;
     for (int at = from; at < to; at += 2) {
       all |= marks.get(pair(known[at], known[at + 1]));
     }
@@ -147,7 +147,7 @@ final class Gates {
     int from = read(batch, post);
     int[] known = pairs.elements();
     int to = known[from - 1];
-    int code = from == to && batch.kind(post) == Records.REMOVE ? UNKNOWN : ABSENT;
+    int code = from == to && batch.kind(post) == RecordKind.REMOVE ? UNKNOWN : ABSENT;
     for (int at = from; at < to; at += 2) {
       if (known[at] == name) {
         code = code == ABSENT ? known[at + 1] : UNKNOWN;
@@ -168,7 +168,7 @@ final class Gates {
     if (starts.getInt(post) == 0) {
       pairs.add(0);
       starts.set(post, pairs.size());
-      if (batch.kind(post) == Records.REMOVE) {
+      if (batch.kind(post) == RecordKind.REMOVE) {
         Removal.forEachCode(batch.array(post), batch.offset(post), this::addPair);
       } else {
         AttributeCodes.forEach(batch.array(post), batch.offset(post), this::addPair);

@@ -1,6 +1,7 @@
 package org.nearwatch.engine;
 
 import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 
 /**
@@ -32,10 +33,10 @@ final class Lookahead {
     int next = from;
     for (; next < to && arrivals + departures < CHANGES; next++) {
       int pick = picks.change(next);
-      if (batch.kind(pick) == Records.SUBSCRIBE) {
+      if (batch.kind(pick) == RecordKind.SUBSCRIBE) {
         arriving[arrivals++] = Subscriptions.hash(batch.position(pick));
         addArrival(batch, pick);
-      } else if (batch.kind(pick) == Records.UNSUBSCRIBE) {
+      } else if (batch.kind(pick) == RecordKind.UNSUBSCRIBE) {
         long target = Records.target(batch.array(pick), batch.offset(pick));
         leaving[departures++] = Subscriptions.hash(target);
       }

@@ -45,7 +45,7 @@ public final class Picks {
     for (int record = 0; record < batch.size(); record++) {
       if (batch.isPostOrRemove(record)) {
         addWhole(batch, record);
-      } else if (batch.kind(record) != Records.NOTE
+      } else if (Records.hasGroup(batch.array(record), batch.offset(record))
           && Records.group(batch.array(record), batch.offset(record)) == group) {
         add(record);
       }

@@ -2,7 +2,7 @@ package org.nearwatch.engine;
 
 import org.nearwatch.core.record.AttributeCodes;
 import org.nearwatch.core.record.RecordBatch;
-import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.RecordKind;
 
 /** Counts the values of attributes in a sample of recent posts, by their hashes. */
 final class Rarity {
@@ -42,7 +42,7 @@ final class Rarity {
     for (int i = batch.size() - 1;
         i >= 0 && wanted > 0 && batch.position(i) > sampledThrough;
         i--) {
-      if (batch.kind(i) == Records.POST) {
+      if (batch.kind(i) == RecordKind.POST) {
         wanted--;
         add(batch.array(i), batch.offset(i));
       }

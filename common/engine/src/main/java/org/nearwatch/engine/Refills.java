@@ -4,7 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.Fill;
 import org.nearwatch.core.record.RecordBatch;
-import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Widen;
 
 /**
@@ -12,7 +12,7 @@ import org.nearwatch.core.record.Widen;
  */
 record Refills(Store store, Judge judge, Summaries summaries) {
   void apply(RecordBatch batch, int i) {
-    if (batch.kind(i) == Records.WIDEN) {
+    if (batch.kind(i) == RecordKind.WIDEN) {
       widen(batch, batch.position(i), Widen.read(batch.array(i), batch.offset(i), batch.length(i)));
     } else {
       fill(batch.position(i), Fill.read(batch.array(i), batch.offset(i), batch.length(i)));

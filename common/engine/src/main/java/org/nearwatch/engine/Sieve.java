@@ -1,7 +1,7 @@
 package org.nearwatch.engine;
 
 import org.nearwatch.core.record.RecordBatch;
-import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.RecordKind;
 
 /**
  * Drops the words that can change no list, for a few instructions each, before a {@link Push} pays
@@ -50,7 +50,7 @@ final class Sieve {
    * Takes those of a range of the picked posts that are of one kind. It fills {@link Queues#sifted}
    * and {@link Queues#valued}, and returns the length of the first.
    */
-  int sift(RecordBatch batch, Picks picks, int fromPost, int toPost, byte kind) {
+  int sift(RecordBatch batch, Picks picks, int fromPost, int toPost, RecordKind kind) {
     Queues q = Queues.ofThisThread();
     int most = picks.firstTerm(toPost) - picks.firstTerm(fromPost);
     if (most > q.sifted.length) {
@@ -83,7 +83,7 @@ final class Sieve {
   }
 
   /** Fills {@link Queues#marked}. No branch waits for the marks, so their misses overlap. */
-  private int gather(Queues q, RecordBatch batch, Picks picks, int from, int to, byte kind) {
+  private int gather(Queues q, RecordBatch batch, Picks picks, int from, int to, RecordKind kind) {
     if (3 * (to - from) > q.marked.length) {
       q.marked = new long[6 * (to - from)];
     }
@@ -92,7 +92,8 @@ final class Sieve {
       int post = picks.post(i);
       if (batch.kind(post) == kind) {
         q.marked[3 * count] = i;
-        q.marked[3 * count + 1] = kind == Records.REMOVE ? holdings.of(q.words.subject(post)) : -1;
+        q.marked[3 * count + 1] =
+            kind == RecordKind.REMOVE ? holdings.of(q.words.subject(post)) : -1;
         q.marked[3 * count + 2] =
             values.isEmpty() ? 0 : q.gates.marksOf(batch, post, values.marks());
         count++;

@@ -1,7 +1,7 @@
 package org.nearwatch.engine;
 
 import org.nearwatch.core.record.RecordBatch;
-import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Roll;
 
 /**
@@ -23,7 +23,7 @@ record Sleeps(Store store, Judge judge, Summaries summaries) {
           || Subscriptions.isAsleep(page, at)) {
         continue;
       }
-      if (roll.kind() == Records.KEEP) {
+      if (roll.kind() == RecordKind.KEEP) {
         store.subscriptions.setUsedAt(page, at, position);
       } else if (Spares.usedAt(page, at) <= roll.idleAt()) {
         sleep(record, page, at);

@@ -3,6 +3,7 @@ package org.nearwatch.feed;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.PostFacts;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.Renewal;
@@ -188,7 +189,7 @@ public record Edit(
     sound &= data[at] == Records.EDIT || (post.length > 0 && kept == 0);
     long last = 0;
     for (byte[] remove : removes) {
-      Records.check(Records.REMOVE, remove, 0, remove.length);
+      Records.check(RecordKind.REMOVE, remove, 0, remove.length);
       long target = Removal.post(remove, 0);
       sound &= target > last && target <= readAt;
       last = target;
@@ -198,7 +199,7 @@ public record Edit(
       sound &= data[at] == Records.EDIT && kept == 0 && removes.isEmpty();
       sound &= nameOfSearch(Records.target(post, 0)).equals(id);
     } else if (post.length > 0) {
-      Records.check(Records.POST, post, 0, post.length);
+      Records.check(RecordKind.POST, post, 0, post.length);
     }
     if (!sound || (id == null && (kept > 0 || post.length > 0))) {
       throw new MalformedException("an edit contradicts itself");

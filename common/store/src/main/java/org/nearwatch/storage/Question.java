@@ -1,6 +1,7 @@
 package org.nearwatch.storage;
 
 import org.nearwatch.core.record.Reach;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
@@ -22,7 +23,7 @@ public record Question(
   public static final int MAX_COUNT = 1024;
 
   public Question {
-    Records.check(Records.SUBSCRIBE, subscribe, 0, subscribe.length);
+    Records.check(RecordKind.SUBSCRIBE, subscribe, 0, subscribe.length);
     if (count < 1 || count > MAX_COUNT) {
       throw new MalformedException("a question cannot ask for " + count + " posts");
     }

@@ -7,7 +7,7 @@ import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.cluster.TimeOfDay;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.record.PostFacts;
-import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.feed.Write;
 
@@ -54,12 +54,12 @@ final class Expiries {
   }
 
   private static boolean lacksExpiry(byte[] record) {
-    return Records.kind(record, 0) == Records.POST
+    return RecordKind.POST.isAt(record, 0)
         && PostFacts.expiresAtMillis(record, 0) == PostFacts.NEVER;
   }
 
   private boolean needsTheTime(byte[] record, Plan plan) {
-    if (Records.kind(record, 0) != Records.POST) {
+    if (!RecordKind.POST.isAt(record, 0)) {
       return false;
     }
     long expiry = PostFacts.expiresAtMillis(record, 0);
@@ -76,7 +76,7 @@ final class Expiries {
     long now = Math.min(time.millis(), passed + PostFacts.OVERDUE_MILLIS);
     long last = Long.MIN_VALUE;
     for (Write write : marksOverdue(plan) ? writes : List.<Write>of()) {
-      if (Records.kind(write.subject(), 0) == Records.POST) {
+      if (RecordKind.POST.isAt(write.subject(), 0)) {
         long expiry = PostFacts.expiresAtMillis(write.subject(), 0);
         last = (expiry > passed && expiry <= now) ? Math.max(last, expiry) : last;
       }
@@ -97,10 +97,10 @@ final class Expiries {
 
   private Write dated(Write write, long passedMillis, long lifeEndMillis) {
     byte[] record = write.subject();
-    if (Records.kind(record, 0) == Records.SUBSCRIBE
+    if (RecordKind.SUBSCRIBE.isAt(record, 0)
         && SubscribeFacts.expiresAtMillis(record, 0) <= time.millis()) {
       return write.withSubject(SubscribeFacts.expiring(record, SubscribeFacts.PASSED));
-    } else if (Records.kind(record, 0) != Records.POST) {
+    } else if (!RecordKind.POST.isAt(record, 0)) {
       return write;
     }
     long expiry = PostFacts.expiresAtMillis(record, 0);

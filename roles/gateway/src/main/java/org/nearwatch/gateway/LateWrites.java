@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.plan.Plan;
-import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.feed.FeedEnd;
 import org.nearwatch.feed.FeedWriter;
 import org.nearwatch.feed.Write;
@@ -71,7 +71,7 @@ public final class LateWrites {
   }
 
   private static boolean canBeDoubled(Write write) {
-    return Records.kind(write.record(), 0) != Records.UNSUBSCRIBE;
+    return !RecordKind.UNSUBSCRIBE.isAt(write.record(), 0);
   }
 
   /** Why a write or an order whose request began to arrive so long ago is refused, or null. */

@@ -23,6 +23,7 @@ import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.record.Phrases;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Revision;
 import org.nearwatch.core.record.SubscribeFacts;
@@ -66,7 +67,7 @@ final class RoomGate {
       long store = 0;
       for (Write write : writes) {
         byte[] record = Revision.searchOf(write.subject());
-        if (Records.kind(record, 0) == Records.SUBSCRIBE) {
+        if (RecordKind.SUBSCRIBE.isAt(record, 0)) {
           int k = Records.k(record, 0) + SubscribeFacts.spares(record, 0);
           int from = Records.wordsFrom(record, 0);
           int to = Records.wordsTo(record, 0);

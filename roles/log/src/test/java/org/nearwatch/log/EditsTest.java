@@ -24,6 +24,7 @@ import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.Fill;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Reach;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.Renewal;
@@ -69,8 +70,8 @@ class EditsTest {
 
     assertThat(made.effect()).isEqualTo(new Edit.Effect(true, old));
     assertThat(
-            LongStream.rangeClosed(old + 1, end).mapToObj(at -> Records.kind(records.get(at), 0)))
-        .containsExactly(Records.REMOVE, Records.POST, Records.NOTE);
+            LongStream.rangeClosed(old + 1, end).mapToObj(at -> RecordKind.of(records.get(at), 0)))
+        .containsExactly(RecordKind.REMOVE, RecordKind.POST, RecordKind.NOTE);
     assertThat(made.position()).isEqualTo(end);
     assertThat(tickOf.get(old + 1)).isEqualTo(tickOf.get(end));
   }
@@ -90,7 +91,7 @@ class EditsTest {
     append(sweep(read, renewed, other));
 
     assertThat(records.values())
-        .filteredOn(record -> record[0] == Records.REMOVE)
+        .filteredOn(record -> RecordKind.REMOVE.isAt(record, 0))
         .map(record -> Removal.post(record, 0))
         .containsExactly(other);
     assertThat(append(renew("b", read, other)).status()).isEqualTo(STALE);
@@ -150,7 +151,7 @@ class EditsTest {
     assertThat(append(revise(search, "a", read)))
         .extracting(Outcome::status, Outcome::position)
         .containsExactly(DUPLICATE, first.position());
-    assertThat(records.values()).filteredOn(record -> record[0] == Records.REVISE).hasSize(1);
+    assertThat(records.values()).filteredOn(record -> RecordKind.REVISE.isAt(record, 0)).hasSize(1);
   }
 
   @Test
@@ -230,7 +231,7 @@ class EditsTest {
 
     log.append(List.of(sweep(two, one), sweep(two, one, two)));
 
-    assertThat(records.values().stream().filter(each -> each[0] == Records.REMOVE))
+    assertThat(records.values().stream().filter(each -> RecordKind.REMOVE.isAt(each, 0)))
         .extracting(each -> Removal.post(each, 0))
         .containsExactly(one, two);
   }

@@ -30,6 +30,7 @@ import org.nearwatch.core.io.LinkHandler;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.plan.Step;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Tick;
@@ -297,7 +298,7 @@ class WritingTest {
           @Override
           public void onOpen(Link link) {
             WireWriter request = new WireWriter().varint(0).varint(1).i64(1).i64(2).i64(3);
-            link.send(request.bytes(new byte[] {Records.SUBSCRIBE, 0, 0}));
+            link.send(request.bytes(new byte[] {RecordKind.SUBSCRIBE.code(), 0, 0}));
           }
 
           @Override

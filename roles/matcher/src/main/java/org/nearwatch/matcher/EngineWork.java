@@ -7,7 +7,7 @@ import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.cluster.TimeSheet;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.record.RecordBatch;
-import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.engine.Crew;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.engine.Picks;
@@ -59,7 +59,7 @@ final class EngineWork {
     applyAll(step);
     RecordBatch batch = step.batch();
     for (int i = batch.resumes() ? 1 : 0; i < batch.size(); i++) {
-      postsReceived += batch.kind(i) == Records.POST ? 1 : 0;
+      postsReceived += batch.kind(i) == RecordKind.POST ? 1 : 0;
     }
     weigh(batch);
   }

@@ -12,6 +12,7 @@ import org.nearwatch.core.geo.Box;
 import org.nearwatch.core.geo.Disc;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.Tick;
@@ -88,7 +89,7 @@ final class Screens {
 
   /** Whether it takes every later post that has a keyword, and never loses one. */
   private static boolean isPlain(byte[] data, int at) {
-    if (Records.kind(data, at) != Records.SUBSCRIBE || SubscribeFacts.needsStore(data, at)) {
+    if (!RecordKind.SUBSCRIBE.isAt(data, at) || SubscribeFacts.needsStore(data, at)) {
       return false;
     }
     int from = Records.wordsFrom(data, at);
@@ -169,7 +170,7 @@ final class Screens {
 
   /** Takes the slots whose boxes for one term of a post have let it through. */
   void screen(RecordBatch batch, int post, int term, int[] hits, int from, int to) {
-    if (batch.kind(post) != Records.POST) {
+    if (batch.kind(post) != RecordKind.POST) {
       return;
     }
     int row = Box.row(batch.latE7(post));

@@ -18,6 +18,7 @@ import org.nearwatch.core.plan.Losses;
 import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.Phrases;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Revision;
 import org.nearwatch.core.record.SubscribeFacts;
@@ -188,15 +189,15 @@ public final class SummaryTable {
     if (!tick.isPlan()) {
       tick.forEach(
           (position, data, at, length) -> {
-            byte kind = length == 0 ? 0 : Records.kind(data, at);
+            boolean widens = length > 0 && RecordKind.WIDEN.isAt(data, at);
             Summary summary =
-                kind == Records.WIDEN || (length > 0 && Records.bringsKeywords(data, at))
+                widens || (length > 0 && Records.bringsKeywords(data, at))
                     ? byGroup.get(Records.group(data, at))
                     : null;
             if (summary == null || !summary.readsOnFrom(previous, start)) {
               return;
             }
-            if (kind == Records.WIDEN) {
+            if (widens) {
               readWiden(summary, position, Widen.read(data, at, length));
             } else {
               screens.read(position, tick.number(), data, at);

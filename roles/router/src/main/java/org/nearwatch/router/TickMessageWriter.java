@@ -2,6 +2,7 @@ package org.nearwatch.router;
 
 import java.util.Arrays;
 import org.nearwatch.core.plan.Step;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.wire.WireWriter;
@@ -93,7 +94,7 @@ public final class TickMessageWriter {
       previous = record;
       if (Records.isPostOrRemove(data, routed.offset(record))) {
         writePost(routed, record, first, end);
-        posts += Records.kind(data, routed.offset(record)) == Records.POST ? 1 : 0;
+        posts += RecordKind.POST.isAt(data, routed.offset(record)) ? 1 : 0;
       } else {
         out.bytes(data, routed.offset(record), routed.length(record));
       }

@@ -13,6 +13,7 @@ import org.nearwatch.core.geo.Box;
 import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.record.Phrases;
 import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.StandIn;
 import org.nearwatch.core.record.Tick;
@@ -143,7 +144,7 @@ final class TickRouter {
   }
 
   private void take(long position, byte[] data, int at, int length) {
-    posts += Records.kind(data, at) == Records.POST ? 1 : 0;
+    posts += RecordKind.POST.isAt(data, at) ? 1 : 0;
     overflowed =
         overflowed
             || StandIn.isBlindRemove(data, at)
@@ -153,7 +154,7 @@ final class TickRouter {
     }
     if (Records.isPostOrRemove(data, at)) {
       routePost(batch.size() - 1);
-    } else if (Records.kind(data, at) != Records.NOTE) {
+    } else if (Records.hasGroup(data, at)) {
       routeChange(batch.size() - 1);
     }
     if (batch.firstTerm(batch.size()) >= BATCH_TERMS) {

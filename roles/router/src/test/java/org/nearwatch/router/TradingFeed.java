@@ -9,7 +9,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.record.RecordBatch;
-import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.engine.DatedResult;
 import org.nearwatch.engine.Engine;
@@ -85,7 +85,7 @@ final class TradingFeed implements CheckedFeed {
   @Override
   public long wantedPosts(int group, Tick tick) {
     int[] posts = {0};
-    tick.forEach((_, data, at, _) -> posts[0] += Records.kind(data, at) == Records.POST ? 1 : 0);
+    tick.forEach((_, data, at, _) -> posts[0] += RecordKind.POST.isAt(data, at) ? 1 : 0);
     return posts[0];
   }
 

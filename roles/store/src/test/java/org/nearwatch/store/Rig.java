@@ -40,6 +40,7 @@ import org.nearwatch.core.plan.Shard;
 import org.nearwatch.core.plan.ShardCopies;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.PostSpeller;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.SubscriptionKey;
@@ -299,9 +300,9 @@ final class Rig {
 
   private void witness(long position, byte[] data, int at, int length) {
     committed = position;
-    if (data[at] == Records.REMOVE && Removal.reason(data, at) != Removal.Reason.WITHDRAWN) {
+    if (RecordKind.REMOVE.isAt(data, at) && Removal.reason(data, at) != Removal.Reason.WITHDRAWN) {
       swept.add(Removal.reason(data, at));
-    } else if (data[at] == Records.UNSUBSCRIBE && Records.isExpiry(data, at, length)) {
+    } else if (RecordKind.UNSUBSCRIBE.isAt(data, at) && Records.isExpiry(data, at, length)) {
       expiredSearches.add(Records.key(data, at, position).position());
     }
   }

@@ -17,6 +17,7 @@ import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.PostFacts;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
@@ -99,13 +100,15 @@ final class Users implements EventSink {
         ID,
         GatewayNode.NEWEST,
         post ->
-            Optional.ofNullable(post).ifPresent(each -> show("post", each.record(), Records.POST)),
+            Optional.ofNullable(post)
+                .ifPresent(each -> show("post", each.record(), RecordKind.POST)),
         _ -> {});
     gateway.subscriptions(
         ID,
         0,
         2,
-        page -> page.subscribes().forEach(each -> show("list", each.record(), Records.SUBSCRIBE)),
+        page ->
+            page.subscribes().forEach(each -> show("list", each.record(), RecordKind.SUBSCRIBE)),
         _ -> {});
   }
 
@@ -169,24 +172,24 @@ final class Users implements EventSink {
 
   private void check(ReadOutcome outcome) {
     if (outcome instanceof ReadOutcome.Found found) {
-      check(found.subscribe(), Records.SUBSCRIBE);
+      check(found.subscribe(), RecordKind.SUBSCRIBE);
       show("read", found.matches());
     }
   }
 
   private void show(String kind, List<SharedPost> matches) {
-    matches.forEach(post -> show(kind, post.record(), Records.POST));
+    matches.forEach(post -> show(kind, post.record(), RecordKind.POST));
   }
 
-  private void show(String kind, byte[] record, byte ofKind) {
+  private void show(String kind, byte[] record, RecordKind ofKind) {
     check(record, ofKind);
     tally.shown().add(kind);
   }
 
   /** Not a malformed-bytes exception, which would only close the link that is being heard. */
-  private static void check(byte[] record, byte kind) {
+  private static void check(byte[] record, RecordKind kind) {
     if (record.length == 0
-        || Records.kind(record, 0) != kind
+        || RecordKind.of(record, 0) != kind
         || Records.wordsTo(record, 0) > record.length) {
       throw new AssertionError("a broken record got as far as rendering");
     }

@@ -17,7 +17,7 @@ import org.nearwatch.changes.protocol.Part;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.record.PostFacts;
-import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.delivery.SharedPost;
 import org.nearwatch.gateway.GatewayNode;
@@ -50,7 +50,7 @@ final class AlertReader {
     this.part = part;
     feed.onWrite(
         (record, position) -> {
-          if (Records.kind(record, 0) == Records.SUBSCRIBE && part.has(position)) {
+          if (RecordKind.SUBSCRIBE.isAt(record, 0) && part.has(position)) {
 
             own.add(feed.subscription(position));
           }

@@ -22,6 +22,7 @@ import org.nearwatch.core.cluster.TimeOfDay;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.record.Fill;
 import org.nearwatch.core.record.PostFacts;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.delivery.ReadOutcome;
@@ -380,7 +381,8 @@ class ExpiredPostsTest {
         List.of(Write.draft(id, expiring(2, past).record(), null, id), expiring(1, past))) {
       long position = bazaar.write(write);
 
-      assertThat(Records.kind(bazaar.feed.record(bazaar.feed.end()), 0)).isEqualTo(Records.REMOVE);
+      assertThat(RecordKind.of(bazaar.feed.record(bazaar.feed.end()), 0))
+          .isEqualTo(RecordKind.REMOVE);
       assertThat(((ReadOutcome.Found) bazaar.read(search, position)).matches())
           .extracting(SharedPost::position)
           .containsExactly(far);
@@ -394,9 +396,9 @@ class ExpiredPostsTest {
 
     bazaar.write(expiring(1, bazaar.world.wallMillis() - 20));
 
-    assertThat(Records.kind(bazaar.feed.record(bazaar.feed.end()), 0))
+    assertThat(RecordKind.of(bazaar.feed.record(bazaar.feed.end()), 0))
         .as("the kind of the tick's last record")
-        .isEqualTo(Records.REMOVE);
+        .isEqualTo(RecordKind.REMOVE);
   }
 
   /** The gateway's clock is wrong by too little to be corrected. */
@@ -460,7 +462,7 @@ class ExpiredPostsTest {
   private List<Long> filled() {
     return LongStream.rangeClosed(1, bazaar.feed.end())
         .mapToObj(bazaar.feed::record)
-        .filter(record -> Records.kind(record, 0) == Records.FILL)
+        .filter(record -> RecordKind.FILL.isAt(record, 0))
         .flatMap(record -> Fill.read(record, 0, record.length).posts().stream())
         .filter(post -> !post.isStruck())
         .map(Fill.Post::position)

@@ -23,6 +23,7 @@ import org.nearwatch.core.plan.Rescue;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.Fill;
 import org.nearwatch.core.record.PostFacts;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.Roll;
@@ -153,23 +154,23 @@ final class Feed {
     }
     committedMillis.add(trace.nowMillis());
     trace.absorb(Arrays.hashCode(record));
-    switch (Records.kind(record, 0)) {
-      case Records.POST -> posted(new Listing(position, record));
-      case Records.REMOVE -> removed(position, record);
-      case Records.FILL -> filled(position, Fill.read(record, 0, record.length));
-      case Records.SUBSCRIBE -> subscribed(new Subscription(position, record, posts));
-      case Records.UNSUBSCRIBE -> ended(position, record);
-      case Records.REVISE -> {
+    switch (RecordKind.of(record, 0)) {
+      case POST -> posted(new Listing(position, record));
+      case REMOVE -> removed(position, record);
+      case FILL -> filled(position, Fill.read(record, 0, record.length));
+      case SUBSCRIBE -> subscribed(new Subscription(position, record, posts));
+      case UNSUBSCRIBE -> ended(position, record);
+      case REVISE -> {
         subscriptions.get(Records.target(record, 0)).revise(position, record);
         trace.count("revised");
       }
-      case Records.SLEEP, Records.KEEP -> called(position, Roll.read(record, 0, record.length));
-      case Records.WIDEN -> widened(position, Widen.read(record, 0, record.length));
+      case SLEEP, KEEP -> called(position, Roll.read(record, 0, record.length));
+      case WIDEN -> widened(position, Widen.read(record, 0, record.length));
       default -> {}
     }
-    if (Records.kind(record, 0) == Records.POST && PostFacts.reworded(record) != null) {
+    if (RecordKind.POST.isAt(record, 0) && PostFacts.reworded(record) != null) {
       reworded(postsByPosition.get(position));
-    } else if (Records.kind(record, 0) <= Records.SUBSCRIBE) {
+    } else if (RecordKind.POST.isAt(record, 0) || RecordKind.SUBSCRIBE.isAt(record, 0)) {
       writeListeners.forEach(listener -> listener.accept(record, position));
     }
   }
@@ -199,7 +200,7 @@ final class Feed {
   }
 
   private void called(long position, Roll roll) {
-    sleeps += roll.kind() == Records.SLEEP ? 1 : 0;
+    sleeps += roll.kind() == RecordKind.SLEEP ? 1 : 0;
     for (long each : roll.subscriptions()) {
       if (subscriptions.get(each).searchAt(position).k > 0) {
         subscriptions.get(each).naps.called(position, roll);
@@ -395,10 +396,10 @@ final class Feed {
     byte[] last = record(position);
     byte[] next = record(position + 1);
     return last.length > 0
-        && Records.kind(last, 0) == Records.REMOVE
+        && RecordKind.REMOVE.isAt(last, 0)
         && Removal.reason(last, 0) == Removal.Reason.REPLACED
         && next.length > 0
-        && Records.kind(next, 0) == Records.POST
+        && RecordKind.POST.isAt(next, 0)
         && PostFacts.replaces(next, 0);
   }
 
@@ -448,7 +449,7 @@ final class Feed {
    */
   private static byte[] shown(byte[] record) {
     if (record.length == 0
-        || Records.kind(record, 0) != Records.POST
+        || !RecordKind.POST.isAt(record, 0)
         || Records.bodyUsesWords(record, 0, record.length)) {
       return record;
     }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.nearwatch.core.geo.Sphere;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.feed.Outcome;
@@ -80,7 +81,7 @@ final class Lineages {
     }
     boolean ended =
         through(at).stream()
-            .filter(each -> Records.kind(each.record(), 0) == Records.UNSUBSCRIBE)
+            .filter(each -> RecordKind.UNSUBSCRIBE.isAt(each.record(), 0))
             .anyMatch(each -> Records.target(each.record(), 0) == key.position());
     return ended ? Fate.UNSUBSCRIBED : Fate.STANDS;
   }
@@ -96,7 +97,7 @@ final class Lineages {
     List<Long> nearest =
         through(at).stream()
             .filter(each -> each.position() > key.position())
-            .filter(each -> Records.kind(each.record(), 0) == Records.POST)
+            .filter(each -> RecordKind.POST.isAt(each.record(), 0))
             .sorted(Comparator.comparingDouble(post -> distance(key, post.record())))
             .limit(K)
             .map(Stored::position)

@@ -3,7 +3,7 @@ package org.nearwatch.sim;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Roll;
 
 /** When one subscription has slept, by the feed's records. */
@@ -16,7 +16,7 @@ final class Naps {
   private long usedAt;
 
   void called(long position, Roll roll) {
-    if (!isAsleep() && roll.kind() == Records.KEEP) {
+    if (!isAsleep() && roll.kind() == RecordKind.KEEP) {
       usedAt = position;
     } else if (!isAsleep() && usedAt <= roll.idleAt()) {
       ends.put(position, ASLEEP);

@@ -19,6 +19,7 @@ import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.PostFacts;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.delivery.SharedPost;
@@ -72,7 +73,7 @@ final class Notifier {
     this.part = part;
     feed.onWrite(
         (record, position) -> {
-          if (Records.kind(record, 0) == Records.SUBSCRIBE && part.has(position)) {
+          if (RecordKind.SUBSCRIBE.isAt(record, 0) && part.has(position)) {
             own.add(feed.subscription(position));
           }
         });

@@ -2,7 +2,7 @@ package org.nearwatch.sim;
 
 import java.util.NavigableSet;
 import org.nearwatch.core.record.RecordBatch;
-import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.engine.Engine;
 
 /** Follows one subscription through the feed alone, for what no client is ever shown. */
@@ -27,7 +27,7 @@ record Replay(Feed feed, Subscription subscription) {
       batch.clear();
       for (; at <= end; at++) {
         byte[] record = feed.stored(at);
-        if (at == own || concernsIt(Records.kind(record, 0))) {
+        if (at == own || concernsIt(RecordKind.of(record, 0))) {
           batch.add(at, record);
         }
       }
@@ -37,10 +37,10 @@ record Replay(Feed feed, Subscription subscription) {
     return engine.shortCount() + engine.sleepers() > 0;
   }
 
-  private static boolean concernsIt(byte kind) {
-    return kind == Records.POST
-        || kind == Records.REMOVE
-        || kind == Records.REVISE
-        || Records.namesMany(kind);
+  private static boolean concernsIt(RecordKind kind) {
+    return kind == RecordKind.POST
+        || kind == RecordKind.REMOVE
+        || kind == RecordKind.REVISE
+        || kind.audience() == RecordKind.Audience.GROUP;
   }
 }

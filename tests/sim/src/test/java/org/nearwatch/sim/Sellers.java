@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.record.PostFacts;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
@@ -214,7 +215,7 @@ final class Sellers {
   }
 
   private void stored(byte[] record, long position) {
-    if (Records.kind(record, 0) != Records.POST || !isItem(record)) {
+    if (!RecordKind.POST.isAt(record, 0) || !isItem(record)) {
       return;
     }
     Sent sent = bySerial.get(writers.traffic().serialOf(record));

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.ImpliedKeywords;
 import org.nearwatch.core.record.PostFacts;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.Tags;
@@ -296,7 +297,7 @@ final class Traffic {
   int serialOf(byte[] record) {
     int body = Records.bodyFrom(record, 0);
     WireReader in = new WireReader(record, body, record.length - body);
-    if (offering == Offering.STORE && Records.kind(record, 0) == Records.POST) {
+    if (offering == Offering.STORE && RecordKind.POST.isAt(record, 0)) {
       in.u8();
       in.skip(in.varint());
       in.varint();

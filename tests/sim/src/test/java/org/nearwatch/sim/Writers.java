@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.record.PostFacts;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.feed.Outcome;
@@ -50,8 +51,8 @@ final class Writers {
       this.inCrowd = inCrowd;
     }
 
-    byte kind() {
-      return Records.kind(write.record(), 0);
+    RecordKind kind() {
+      return RecordKind.of(write.record(), 0);
     }
   }
 
@@ -177,7 +178,7 @@ final class Writers {
   private void repeatOldPost() {
     int serial = dice.below(bySerial.size());
     Sent old = bySerial.get(serial);
-    if (!old.answered || old.kind() != Records.POST || old.rival != null) {
+    if (!old.answered || old.kind() != RecordKind.POST || old.rival != null) {
       return;
     }
     Sent sent = old;
@@ -274,7 +275,7 @@ final class Writers {
     WRITES_KEEP_THEIR_ORDER.require(
         position > sent.shownBefore, () -> outcome + " was sent after " + sent.shownBefore);
     feed.show(position, 0);
-    if (sent.kind() == Records.SUBSCRIBE) {
+    if (sent.kind() == RecordKind.SUBSCRIBE) {
       ACKNOWLEDGED_WRITES_SURVIVE.require(
           feed.subscription(position).key.equals(outcome.key()), () -> outcome + " has a wrong id");
     }
@@ -288,7 +289,7 @@ final class Writers {
 
   private void stored(byte[] record, long position) {
     if (cluster.offering == Offering.STORE
-        && Records.kind(record, 0) == Records.POST
+        && RecordKind.POST.isAt(record, 0)
         && Sellers.isItem(record)) {
       return;
     }
@@ -301,7 +302,7 @@ final class Writers {
         () -> "one key stands at " + earlier + " and " + position);
     sent.storedAt = position;
     checkChances(sent);
-    if (sent.kind() == Records.SUBSCRIBE) {
+    if (sent.kind() == RecordKind.SUBSCRIBE) {
       Subscription subscription = feed.subscription(position);
       (sent.inCrowd ? crowd : standing).add(subscription);
       if (!sent.inCrowd || dice.oneIn(20)) {
@@ -322,7 +323,7 @@ final class Writers {
   private boolean standsAt(byte[] sent, long position) {
     byte[] stored = feed.record(position);
     return isStoredAs(sent, stored)
-        || (Records.kind(sent, 0) == Records.POST
+        || (RecordKind.POST.isAt(sent, 0)
             && Arrays.equals(PostFacts.replacing(sent), stored)
             && !feed.liveAt(new Listing(position, stored).id(), position - 1).isEmpty());
   }
@@ -330,7 +331,7 @@ final class Writers {
   /** Whether the record is the one that was sent, apart from what the log stamps into it. */
   private static boolean isStoredAs(byte[] sent, byte[] stored) {
     byte[] expected = sent.clone();
-    if (Records.kind(sent, 0) != Records.POST && stored.length == sent.length) {
+    if (!RecordKind.POST.isAt(sent, 0) && stored.length == sent.length) {
       SubscriptionKey key = Records.key(stored, 0, 0);
       Records.stamp(expected, 0, key.anchor(), key.lane(), Records.group(stored, 0));
     }

@@ -19,6 +19,7 @@ import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.plan.Split;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.delivery.Bodies;
@@ -153,7 +154,7 @@ final class DeliveryRun {
     long position = feed.size();
     int[] groups = new int[batch.size()];
     for (int i = 0; i < batch.size(); i++) {
-      if (batch.kind(i) == Records.SUBSCRIBE) {
+      if (batch.kind(i) == RecordKind.SUBSCRIBE) {
         SubscriptionKey key = Records.key(batch.array(i), 0, batch.position(i));
         groups[i] = Objects.requireNonNull(plan.locate(key)).id();
       }

@@ -10,6 +10,7 @@ import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 
 /**
@@ -97,7 +98,7 @@ final class FlatList extends Rival {
   @Override
   void match(RecordBatch batch) {
     for (int post = 0; post < batch.size(); post++) {
-      if (batch.kind(post) != Records.POST) {
+      if (batch.kind(post) != RecordKind.POST) {
         continue;
       }
       for (int term = batch.firstTerm(post); term < batch.firstTerm(post + 1); term++) {

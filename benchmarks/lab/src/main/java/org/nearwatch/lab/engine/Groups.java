@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.nearwatch.core.geo.Box;
 import org.nearwatch.core.record.RecordBatch;
-import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.engine.Picks;
 import org.nearwatch.engine.SummarySink;
@@ -143,7 +143,7 @@ final class Groups {
   }
 
   private void route(RecordBatch batch, int i) {
-    if (batch.kind(i) != Records.POST) {
+    if (batch.kind(i) != RecordKind.POST) {
       int group = groupOf(batch.latE7(i), batch.lonE7(i));
       picks.get(group).add(i);
       for (int t = batch.firstTerm(i); t < batch.firstTerm(i + 1); t++) {

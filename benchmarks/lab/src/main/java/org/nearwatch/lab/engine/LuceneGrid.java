@@ -35,7 +35,7 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.geo.Box;
 import org.nearwatch.core.record.RecordBatch;
-import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Removal;
 
 /**
@@ -232,14 +232,14 @@ final class LuceneGrid extends Rival {
         () -> {
           for (int i = 0; stock != null && i < batch.size(); i++) {
             int post = i;
-            if (batch.kind(i) == Records.POST) {
+            if (batch.kind(i) == RecordKind.POST) {
               int[] words =
                   IntStream.range(batch.firstTerm(i), batch.firstTerm(i + 1))
                       .map(term -> wordNumbers.get(word(batch, post, term)))
                       .filter(word -> word >= 0)
                       .toArray();
               stock.add(batch.position(i), batch.latE7(i), batch.lonE7(i), words);
-            } else if (batch.kind(i) == Records.REMOVE) {
+            } else if (batch.kind(i) == RecordKind.REMOVE) {
               stock.remove(Removal.post(batch.array(i), batch.offset(i)));
             }
           }
@@ -322,7 +322,7 @@ final class LuceneGrid extends Rival {
     if (dx * dx + dy * dy + dz * dz > filters[4 * slot + 3]) {
       return;
     }
-    if (batch.kind(post) == Records.REMOVE) {
+    if (batch.kind(post) == RecordKind.REMOVE) {
       if (holds(slot, Removal.post(batch.array(post), batch.offset(post)))) {
         losers.add(slot);
       }

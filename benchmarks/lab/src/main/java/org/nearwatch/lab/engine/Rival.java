@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.engine.Engine;
 
@@ -76,9 +77,9 @@ abstract class Rival {
 
   final void apply(RecordBatch batch) {
     for (int i = 0; i < batch.size(); i++) {
-      if (batch.kind(i) == Records.SUBSCRIBE) {
+      if (batch.kind(i) == RecordKind.SUBSCRIBE) {
         file(create(batch, i), batch, i);
-      } else if (batch.kind(i) == Records.UNSUBSCRIBE) {
+      } else if (batch.kind(i) == RecordKind.UNSUBSCRIBE) {
         int slot = slotByPosition.remove(Records.target(batch.array(i), batch.offset(i)));
         unfile(slot);
         freeSlots.push(slot);

@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.wire.WireWriter;
@@ -114,7 +115,7 @@ final class SimCluster {
     boxes += narrowed;
     inParallel(matchers, matcher -> matcher.step(batch, end, endMillis));
     long posts =
-        IntStream.range(0, batch.size()).filter(i -> batch.kind(i) == Records.POST).count();
+        IntStream.range(0, batch.size()).filter(i -> batch.kind(i) == RecordKind.POST).count();
     long deliveries = matchers.stream().mapToLong(SimMatcher::lastDeliveries).sum();
     routerLoad.tick(millis, posts, deliveries, narrowed);
   }
@@ -129,7 +130,7 @@ final class SimCluster {
 
   private static void pickEveryPost(RecordBatch batch, SimGroup group) {
     for (int i = 0; i < batch.size(); i++) {
-      if (batch.kind(i) == Records.POST) {
+      if (batch.kind(i) == RecordKind.POST) {
         for (int term = batch.firstTerm(i); term < batch.firstTerm(i + 1); term++) {
           group.picks.addTerm(i, term);
         }

@@ -5,7 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.nearwatch.core.record.RecordBatch;
-import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.lab.CpuClock;
 import org.nearwatch.placement.cost.CostCause;
 import org.nearwatch.placement.cost.CostModel;
@@ -103,7 +103,7 @@ final class SimMatcher implements CopyStates {
     for (int i = wanted.nextSetBit(0); i >= 0; i = wanted.nextSetBit(i + 1)) {
       decoded.add(batch.position(i), batch.array(i), 0, batch.length(i));
       decoded.vectors();
-      posts += batch.kind(i) == Records.POST ? 1 : 0;
+      posts += batch.kind(i) == RecordKind.POST ? 1 : 0;
     }
     meter.received(decoded.size());
     charge(spent + CpuClock.nanos() - start);

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import org.nearwatch.core.plan.Admission;
 import org.nearwatch.core.record.Phrases;
 import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Terms;
@@ -86,7 +87,7 @@ final class Simulation {
   /** A router may find a phrase in any post of the tick that first subscribes to it. */
   private void learnPhrases(Write write) {
     byte[] record = write.record();
-    if (record.length > 0 && Records.kind(record, 0) == Records.SUBSCRIBE) {
+    if (record.length > 0 && RecordKind.SUBSCRIBE.isAt(record, 0)) {
       int last = Records.wordsTo(record, 0);
       for (int from = Records.wordsFrom(record, 0), to; from < last; from = to + 1) {
         to = Terms.fieldEnd(record, from, last);
@@ -100,7 +101,7 @@ final class Simulation {
   private void append(Write write) {
     long position = cluster.nextPosition();
     byte[] record = write.record();
-    if (record.length > 0 && Records.kind(record, 0) == Records.POST) {
+    if (record.length > 0 && RecordKind.POST.isAt(record, 0)) {
       admission.observePost(position, record, 0);
       batch.add(position, record);
       batch.vectors();

@@ -3,6 +3,7 @@ package org.nearwatch.lab.routing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Terms;
 import org.nearwatch.core.record.Tick;
@@ -40,7 +41,7 @@ enum Sharing {
       return rewrite(
               tick,
               (data, at, length, out) -> {
-                if (Records.kind(data, at) == Records.SUBSCRIBE) {
+                if (RecordKind.SUBSCRIBE.isAt(data, at)) {
                   out.bytes(withOwnKeywords(data, at));
                 } else {
                   out.bytes(data, at, length);
@@ -72,7 +73,7 @@ enum Sharing {
           tick,
           (data, at, length, out) -> {
             out.bytes(data, at, length);
-            if (Records.kind(data, at) != Records.POST && !owns.test(Records.group(data, at))) {
+            if (!RecordKind.POST.isAt(data, at) && !owns.test(Records.group(data, at))) {
               Records.stamp(out.array(), out.size() - length, 0, 0, 0);
             }
           });

@@ -7,6 +7,7 @@ import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.ImpliedKeywords;
 import org.nearwatch.core.record.IndexTerms;
 import org.nearwatch.core.record.PostFacts;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.SplitWords;
@@ -29,7 +30,7 @@ final class JudgedPost {
   JudgedPost take(byte[] next) {
     record = next;
     words.take(next);
-    if (Records.kind(next, 0) == Records.REMOVE) {
+    if (RecordKind.REMOVE.isAt(next, 0)) {
       WireReader attributes = Removal.attributes(next, 0);
       attributesFrom = attributes.offset();
       attributesTo = attributesFrom + attributes.remaining();

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.nearwatch.changes.protocol.Part;
 import org.nearwatch.core.record.PostFacts;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.MalformedException;
@@ -79,7 +80,7 @@ public final class AlertFrame {
     AlertPlace through = AlertPlace.read(in);
     while (in.hasMore()) {
       var event = new Event(in.varlong(), in.bytes(), in.varlong(), in.bytes(), new ArrayList<>());
-      Records.check(Records.POST, event.post, 0, event.post.length);
+      Records.check(RecordKind.POST, event.post, 0, event.post.length);
       PostFacts.checkAttributes(new WireReader(event.previousAttributes));
       for (int left = in.i32(); left > 0; left--) {
         event.alerts.add(Alert.read(in));

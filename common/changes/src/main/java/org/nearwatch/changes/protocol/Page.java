@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.nearwatch.core.record.PostFacts;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.wire.Bytes;
@@ -135,7 +136,7 @@ public record Page(
       return posts.get(number - 1);
     }
     byte[] record = in.bytes();
-    Records.check(Records.POST, record, 0, record.length);
+    Records.check(RecordKind.POST, record, 0, record.length);
     posts.add(new SharedPost(position, record));
     return posts.getLast();
   }

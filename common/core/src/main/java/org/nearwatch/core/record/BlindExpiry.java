@@ -19,7 +19,7 @@ public final class BlindExpiry {
 
   public static boolean is(byte[] data, int at, int length) {
     return length == Records.UNSUBSCRIBE_LENGTH + 1
-        && data[at] == Records.UNSUBSCRIBE
+        && RecordKind.UNSUBSCRIBE.isAt(data, at)
         && data[at + Records.UNSUBSCRIBE_LENGTH] == MARK;
   }
 

@@ -46,7 +46,7 @@ public record Fill(int group, long readAt, List<Post> posts, List<Entry> entries
   public record Entry(long subscription, long widen, Reach bound, int[] posts) {}
 
   public byte[] toRecord() {
-    WireWriter out = new WireWriter().u8(Records.FILL).i32(group).i64(readAt);
+    WireWriter out = new WireWriter().u8(RecordKind.FILL.code()).i32(group).i64(readAt);
     out.list(
         posts, (post, _) -> out.i64(post.position).i32(post.latE7).i32(post.lonE7).u8(post.shard));
     out.list(

@@ -72,7 +72,7 @@ public final class ImpliedKeywords {
     keywords.accept(EVERY_POST);
     byte[] keyword = Arrays.copyOf(EVERY_POST, LENGTH);
     AttributeCodes.Visitor visitor = (name, code) -> keywords.accept(spell(name, code, keyword));
-    if (data[at] == Records.REMOVE) {
+    if (RecordKind.REMOVE.isAt(data, at)) {
       Removal.forEachCode(data, at, visitor);
     } else {
       AttributeCodes.forEach(data, at, visitor);

@@ -188,7 +188,7 @@ public record PostFacts(
    * it. No engine may be given it, since an engine takes a tick's removes before its posts.
    */
   public static boolean isOverdue(byte[] data, int at) {
-    return Records.kind(data, at) == Records.POST && has(data, at, OVERDUE);
+    return RecordKind.POST.isAt(data, at) && has(data, at, OVERDUE);
   }
 
   /** Changes, in place, a post that has facts. */

@@ -26,7 +26,7 @@ public final class RecordBatch {
   private int[] offsets = new int[16];
   private int[] lengths = new int[16];
   private long[] positions = new long[16];
-  private byte[] kinds = new byte[16];
+  private RecordKind[] kinds = new RecordKind[16];
   private boolean[] kept = new boolean[16];
 
   /** 1 + the shard of a post that is left to the store, or else 0. */
@@ -264,11 +264,11 @@ public final class RecordBatch {
     lengths[i] = length;
     positions[i] = position;
     positionsRise &= i == 0 || position > positions[i - 1];
-    kinds[i] = Records.kind(data, at);
-    hasRemoves |= kinds[i] == Records.REMOVE;
+    kinds[i] = RecordKind.of(data, at);
+    hasRemoves |= kinds[i] == RecordKind.REMOVE;
     hasSpares |=
-        kinds[i] == Records.REVISE
-            || (kinds[i] == Records.SUBSCRIBE && SubscribeFacts.spares(data, at) > 0);
+        kinds[i] == RecordKind.REVISE
+            || (kinds[i] == RecordKind.SUBSCRIBE && SubscribeFacts.spares(data, at) > 0);
     kept[i] = false;
     shards[i] = 0;
     tests[i] = 0;
@@ -347,12 +347,12 @@ public final class RecordBatch {
     return lengths[i];
   }
 
-  public byte kind(int i) {
+  public RecordKind kind(int i) {
     return kinds[i];
   }
 
   public boolean isPostOrRemove(int i) {
-    return kinds[i] == Records.POST || kinds[i] == Records.REMOVE;
+    return kinds[i] == RecordKind.POST || kinds[i] == RecordKind.REMOVE;
   }
 
   public int latE7(int i) {
@@ -376,9 +376,9 @@ public final class RecordBatch {
 
   private void locate() {
     for (; located < size; located++) {
-      if (isPostOrRemove(located) || kinds[located] == Records.SUBSCRIBE) {
+      if (isPostOrRemove(located) || kinds[located] == RecordKind.SUBSCRIBE) {
         Sphere.unitVector(latE7(located), lonE7(located), vectors, 3 * located);
-      } else if (kinds[located] == Records.REVISE) {
+      } else if (kinds[located] == RecordKind.REVISE) {
         byte[] data = arrays[located];
         int search = Revision.searchAt(data, offsets[located]);
         Sphere.unitVector(

@@ -36,6 +36,7 @@ import org.nearwatch.core.wire.WireWriter;
  * <p>The accessors take the record's offset, and trust a record that {@link #check} has passed.
  */
 public final class Records {
+  // The codes, for callers that do not go by RecordKind yet.
   public static final byte POST = 1;
   public static final byte SUBSCRIBE = 2;
   public static final byte UNSUBSCRIBE = 3;
@@ -44,33 +45,20 @@ public final class Records {
   public static final byte WIDEN = 6;
   public static final byte FILL = 7;
   public static final byte NOTE = 8;
-
-  /** Only on the way to the log, which makes removes, a post and a note of it. */
   public static final byte EDIT = 9;
-
-  /** Only on the way to the log, which makes a note of it. */
   public static final byte CLAIM = 10;
-
-  /** Only on the way to the log, which makes a post and removes of it. */
   public static final byte REPOST = 11;
-
-  /**
-   * Gives a subscription further spellings, for the posts that follow. In place of k it names their
-   * run of the {@link SpelledWords}, which is 0 below format level 3. Only a feed with no store has
-   * it, from {@link #RESPELL_LEVEL}.
-   */
   public static final byte RESPELL = 12;
-
-  public static final int RESPELL_LEVEL = 2;
-
-  /** A {@link Revision}. */
   public static final byte REVISE = 13;
-
-  /** A {@link Roll}. */
   public static final byte SLEEP = 14;
-
-  /** A {@link Roll}. */
   public static final byte KEEP = 15;
+
+  public static byte kind(byte[] data, int at) {
+    return (byte) (data[at] & ~RecordKind.HAS_FACTS);
+  }
+
+  /** From this format level a feed may have a {@link RecordKind#RESPELL}. */
+  public static final int RESPELL_LEVEL = 2;
 
   /**
    * From this format level a subscribe may have {@link Tags}, wide facts and a k of 0, and the
@@ -102,7 +90,6 @@ public final class Records {
   public static final int BODY_HAS_ID = 1;
 
   private static final int EXPIRED = 1;
-  private static final int HAS_FACTS = 0x40;
   private static final int WIDE_FACTS = 0xffff;
   private static final int USUAL_FACTS_BYTES = 128;
   private static final int LAT = 1;
@@ -121,17 +108,22 @@ public final class Records {
   private Records() {}
 
   public static byte[] post(int latE7, int lonE7, byte[] words, byte[] body) {
-    return worded(POST, latE7, lonE7, words, body);
+    return worded(RecordKind.POST.code(), latE7, lonE7, words, body);
   }
 
   public static byte[] post(int latE7, int lonE7, byte[] words, PostFacts facts, byte[] body) {
     return facts.isEmpty()
         ? post(latE7, lonE7, words, body)
-        : worded(POST | HAS_FACTS, latE7, lonE7, words, afterFacts(facts::write, body));
+        : worded(
+            RecordKind.POST.code() | RecordKind.HAS_FACTS,
+            latE7,
+            lonE7,
+            words,
+            afterFacts(facts::write, body));
   }
 
   public static byte[] note() {
-    return new byte[] {NOTE};
+    return new byte[] {RecordKind.NOTE.code()};
   }
 
   /** A post or a remove, of which {@code body} is all that follows the words. */
@@ -166,7 +158,7 @@ public final class Records {
 
   /** A record without words that are known to play no part in showing it. It may be the same. */
   public static byte[] asShown(byte[] record) {
-    if (kind(record, 0) != POST) {
+    if (!RecordKind.POST.isAt(record, 0)) {
       return record;
     } else if (bodyUsesWords(record, 0, record.length)) {
       return isLong(record, 0) ? shortened(record, 0, record.length) : record;
@@ -177,7 +169,7 @@ public final class Records {
 
   public static byte[] subscribe(int latE7, int lonE7, int k, byte[] keywords, byte[] body) {
     WireWriter out = new WireWriter(SUBSCRIBE_WORDS + keywords.length + body.length);
-    out.u8(SUBSCRIBE).i32(latE7).i32(lonE7).i32(0).u16(0).i32(0).u8(k);
+    out.u8(RecordKind.SUBSCRIBE.code()).i32(latE7).i32(lonE7).i32(0).u16(0).i32(0).u8(k);
     return finish(out, keywords, body);
   }
 
@@ -185,7 +177,7 @@ public final class Records {
   public static byte[] subscribe(
       int latE7, int lonE7, int k, byte[] words, SubscribeFacts facts, byte[] body) {
     byte[] record = subscribe(latE7, lonE7, k, words, afterFacts(facts::write, body));
-    record[0] |= HAS_FACTS;
+    record[0] |= RecordKind.HAS_FACTS;
     return record;
   }
 
@@ -203,7 +195,11 @@ public final class Records {
 
   public static byte[] unsubscribe(SubscriptionKey key) {
     WireWriter out = new WireWriter(UNSUBSCRIBE_LENGTH);
-    out.u8(UNSUBSCRIBE).i32(key.latE7()).i32(key.lonE7()).i32(key.anchor()).u16(key.lane());
+    out.u8(RecordKind.UNSUBSCRIBE.code())
+        .i32(key.latE7())
+        .i32(key.lonE7())
+        .i32(key.anchor())
+        .u16(key.lane());
     return out.i32(0).i64(key.position()).array();
   }
 
@@ -225,7 +221,7 @@ public final class Records {
   public static byte[] respell(SubscriptionKey key, int run, byte[] spellings) {
     byte[] target = new WireWriter().i64(key.position()).toBytes();
     byte[] record = subscribe(key.latE7(), key.lonE7(), run, spellings, target);
-    record[0] = RESPELL;
+    record[0] = RecordKind.RESPELL.code();
     stamp(record, 0, key.anchor(), key.lane(), 0);
     return record;
   }
@@ -244,13 +240,9 @@ public final class Records {
     Bytes.setInt(data, at + GROUP, group);
   }
 
-  public static byte kind(byte[] data, int at) {
-    return (byte) (data[at] & ~HAS_FACTS);
-  }
-
   /** Whether it has a post's layout up to the end of its words, and is routed by those. */
   public static boolean isPostOrRemove(byte[] data, int at) {
-    return kind(data, at) == POST || data[at] == REMOVE;
+    return RecordKind.POST.isAt(data, at) || RecordKind.REMOVE.isAt(data, at);
   }
 
   /**
@@ -259,11 +251,12 @@ public final class Records {
    */
   public static boolean bringsKeywords(byte[] data, int at) {
     int search = Revision.searchAt(data, at);
-    return (kind(data, search) == SUBSCRIBE && k(data, search) > 0) || data[at] == RESPELL;
+    return (RecordKind.SUBSCRIBE.isAt(data, search) && k(data, search) > 0)
+        || RecordKind.RESPELL.isAt(data, at);
   }
 
   public static boolean hasFacts(byte[] data, int at) {
-    return (data[at] & HAS_FACTS) != 0;
+    return (data[at] & RecordKind.HAS_FACTS) != 0;
   }
 
   public static int latE7(byte[] data, int at) {
@@ -276,12 +269,16 @@ public final class Records {
 
   /** The group of a record that makes or names subscriptions. */
   public static int group(byte[] data, int at) {
-    return Bytes.getInt(data, at + (namesMany(data[at]) ? GROUP_OF_MANY : GROUP));
+    boolean isOfMany = RecordKind.of(data, at).audience() == RecordKind.Audience.GROUP;
+    return Bytes.getInt(data, at + (isOfMany ? GROUP_OF_MANY : GROUP));
   }
 
-  /** Whether records of a kind are a matcher's, for any number of one group's subscriptions. */
-  public static boolean namesMany(byte kind) {
-    return kind == WIDEN || kind == FILL || kind == SLEEP || kind == KEEP;
+  /** Whether a record makes or names subscriptions, and so has a {@link #group}. */
+  public static boolean hasGroup(byte[] data, int at) {
+    return switch (RecordKind.of(data, at).audience()) {
+      case SUBSCRIPTION, GROUP -> true;
+      case SEEKERS, NONE -> false;
+    };
   }
 
   public static int k(byte[] data, int at) {
@@ -290,15 +287,13 @@ public final class Records {
 
   /** The position of the subscription that an unsubscribe, a respell or a revision names. */
   public static long target(byte[] data, int at) {
-    return Bytes.getLong(data, data[at] == RESPELL ? wordsTo(data, at) : at + TARGET);
+    return Bytes.getLong(data, RecordKind.RESPELL.isAt(data, at) ? wordsTo(data, at) : at + TARGET);
   }
 
   /** The key of a subscribe at {@code position}, or of a record's {@link #target}. */
   public static SubscriptionKey key(byte[] data, int at, long position) {
     return new SubscriptionKey(
-        data[at] == UNSUBSCRIBE || data[at] == RESPELL || data[at] == REVISE
-            ? target(data, at)
-            : position,
+        RecordKind.SUBSCRIBE.isAt(data, at) ? position : target(data, at),
         latE7(data, at),
         lonE7(data, at),
         Bytes.getInt(data, at + ANCHOR),
@@ -306,10 +301,10 @@ public final class Records {
   }
 
   public static int wordsFrom(byte[] data, int at) {
-    return at
-        + (!isPostOrRemove(data, at)
-            ? SUBSCRIBE_WORDS
-            : isLong(data, at) ? LONG_POST_WORDS : POST_WORDS);
+    if (isPostOrRemove(data, at)) {
+      return at + (isLong(data, at) ? LONG_POST_WORDS : POST_WORDS);
+    }
+    return at + SUBSCRIBE_WORDS;
   }
 
   public static int wordsTo(byte[] data, int at) {
@@ -350,7 +345,9 @@ public final class Records {
   /** Whether a gateway needs the record's words to show its body. */
   public static boolean bodyUsesWords(byte[] data, int at, int length) {
     int body = bodyFrom(data, at);
-    return data[at] != REMOVE && body < at + length && (data[body] & BODY_USES_WORDS) != 0;
+    return !RecordKind.REMOVE.isAt(data, at)
+        && body < at + length
+        && (data[body] & BODY_USES_WORDS) != 0;
   }
 
   /**
@@ -358,7 +355,7 @@ public final class Records {
    * Equal ids have equal bytes. It is empty for a post whose body has none.
    */
   public static byte[] id(byte[] data, int at, int length) {
-    if (data[at] == REMOVE) {
+    if (RecordKind.REMOVE.isAt(data, at)) {
       return Removal.id(data, at, length);
     }
     int body = bodyFrom(data, at);
@@ -374,18 +371,21 @@ public final class Records {
 
   /** Throws {@link MalformedException} unless the bytes are a record of the feed, and no plan. */
   public static void check(byte[] data, int at, int length) {
+    if (length == 0) {
+      throw new MalformedException("a record is empty");
+    }
     boolean sound =
-        switch (length == 0 ? 0 : data[at]) {
-          case POST -> isWorded(data, at, length);
-          case POST | HAS_FACTS ->
+        switch (RecordKind.of(data, at)) {
+          case POST ->
               isWorded(data, at, length)
-                  && factsFit(data, at, length)
-                  && PostFacts.areSound(data, at);
-          case SUBSCRIBE -> isSubscribe(data, at, length, MAX_SPELLINGS);
-          case SUBSCRIBE | HAS_FACTS ->
-              isSubscribe(data, at, length, MAX_TERMS)
-                  && factsFit(data, at, length)
-                  && SubscribeFacts.areSound(data, at);
+                  && (!hasFacts(data, at)
+                      || (factsFit(data, at, length) && PostFacts.areSound(data, at)));
+          case SUBSCRIBE ->
+              hasFacts(data, at)
+                  ? isSubscribe(data, at, length, MAX_TERMS)
+                      && factsFit(data, at, length)
+                      && SubscribeFacts.areSound(data, at)
+                  : isSubscribe(data, at, length, MAX_SPELLINGS);
           case UNSUBSCRIBE ->
               (length == UNSUBSCRIBE_LENGTH || isExpiry(data, at, length)) && hasPlace(data, at);
           case RESPELL -> isRespell(data, at, length);
@@ -395,7 +395,7 @@ public final class Records {
           case FILL -> !Fill.read(data, at, length).entries().isEmpty();
           case SLEEP, KEEP -> Roll.read(data, at, length).subscriptions().length > 0;
           case NOTE -> length == 1 || Renewal.is(data, at, length);
-          default -> false;
+          case PLAN, EDIT, CLAIM, REPOST -> false;
         };
     if (!sound) {
       throw new MalformedException("a record of " + length + " bytes breaks its layout");
@@ -448,11 +448,11 @@ public final class Records {
   }
 
   /** Throws {@link MalformedException} unless the bytes are a record of the given kind. */
-  public static void check(byte kind, byte[] data, int at, int length) {
+  public static void check(RecordKind kind, byte[] data, int at, int length) {
     check(data, at, length);
-    if (kind(data, at) != kind) {
+    if (!kind.isAt(data, at)) {
       throw new MalformedException(
-          "a record of kind " + kind(data, at) + " stands for one of " + kind);
+          "a record of kind " + RecordKind.of(data, at) + " stands for one of " + kind);
     }
   }
 

@@ -73,7 +73,7 @@ public final class Removal {
   private static byte[] finish(byte[] post, WireWriter out) {
     byte[] id = Records.id(post, 0, post.length);
     return Records.worded(
-        Records.REMOVE,
+        RecordKind.REMOVE.code(),
         Records.latE7(post, 0),
         Records.lonE7(post, 0),
         Arrays.copyOfRange(post, Records.wordsFrom(post, 0), Records.wordsTo(post, 0)),

@@ -21,12 +21,13 @@ public final class Renewal {
 
   /** The time may be {@link PostFacts#NEVER}. */
   public static byte[] of(long position, byte[] id, long expiresAtMillis) {
-    WireWriter out = new WireWriter(LENGTH).u8(Records.NOTE).i64(position).i64(expiresAtMillis);
+    WireWriter out =
+        new WireWriter(LENGTH).u8(RecordKind.NOTE.code()).i64(position).i64(expiresAtMillis);
     return out.i64(Records.idHash(id)).toBytes();
   }
 
   public static boolean is(byte[] data, int at, int length) {
-    return length == LENGTH && data[at] == Records.NOTE && post(data, at) > 0;
+    return length == LENGTH && RecordKind.NOTE.isAt(data, at) && post(data, at) > 0;
   }
 
   /** The position of the post that stays. */

@@ -48,18 +48,18 @@ public final class Revision {
   private static byte[] of(SubscriptionKey key, boolean isSent, long after, byte[] subscribe) {
     WireWriter out = new WireWriter(SEARCH + subscribe.length);
     out.raw(Records.unsubscribe(key), 0, IS_SENT).bool(isSent).i64(after);
-    out.raw(subscribe, 0, subscribe.length).array()[0] = Records.REVISE;
+    out.raw(subscribe, 0, subscribe.length).array()[0] = RecordKind.REVISE.code();
     return out.array();
   }
 
   /** Whether a record is a revision that a user sent. */
   public static boolean isSent(byte[] data, int at) {
-    return data[at] == Records.REVISE && data[at + IS_SENT] != 0;
+    return RecordKind.REVISE.isAt(data, at) && data[at + IS_SENT] != 0;
   }
 
   /** Whether a record is a subscribe or a revision. */
   public static boolean hasSearch(byte[] record) {
-    return Records.kind(record, searchAt(record, 0)) == Records.SUBSCRIBE;
+    return RecordKind.SUBSCRIBE.isAt(record, searchAt(record, 0));
   }
 
   /** Whether a subscribe or a revision alerts. */
@@ -69,22 +69,24 @@ public final class Revision {
 
   /** For a version that alerts: the position since which its subscription has, with no pause. */
   public static long alertsAfter(long version, byte[] record) {
-    long after = record[0] == Records.REVISE ? Bytes.getLong(record, ALERTS_AFTER) : 0;
+    long after = RecordKind.REVISE.isAt(record, 0) ? Bytes.getLong(record, ALERTS_AFTER) : 0;
     return after == 0 ? version : after;
   }
 
   /** Where a revision has its subscribe. For any other record it is that record's own offset. */
   public static int searchAt(byte[] data, int at) {
-    return data[at] == Records.REVISE ? at + SEARCH : at;
+    return RecordKind.REVISE.isAt(data, at) ? at + SEARCH : at;
   }
 
   /** The subscribe in a revision, or else the record itself. */
   public static byte[] searchOf(byte[] record) {
-    return record[0] == Records.REVISE ? Arrays.copyOfRange(record, SEARCH, record.length) : record;
+    return RecordKind.REVISE.isAt(record, 0)
+        ? Arrays.copyOfRange(record, SEARCH, record.length)
+        : record;
   }
 
   static boolean isSound(byte[] data, int at, int length) {
-    if (length <= SEARCH || Records.kind(data, at + SEARCH) != Records.SUBSCRIBE) {
+    if (length <= SEARCH || !RecordKind.SUBSCRIBE.isAt(data, at + SEARCH)) {
       return false;
     }
     int search = at + SEARCH;

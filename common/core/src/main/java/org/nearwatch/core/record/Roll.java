@@ -7,24 +7,24 @@ import org.nearwatch.core.wire.WireWriter;
 
 /**
  * The records that name some subscriptions of one group, from {@link Records#SEARCH_LEVEL} and only
- * with a store. A {@link Records#KEEP} says that they are in use. A {@link Records#SLEEP} puts them
- * to sleep, but for those that a keep or a wake has named after {@code idleAt}.
+ * with a store. A {@link RecordKind#KEEP} says that they are in use. A {@link RecordKind#SLEEP}
+ * puts them to sleep, but for those that a keep or a wake has named after {@code idleAt}.
  *
  * <pre>
  *   kind  group:4  idleAt  count  position ...
  * </pre>
  */
-public record Roll(byte kind, int group, long idleAt, long[] subscriptions) {
+public record Roll(RecordKind kind, int group, long idleAt, long[] subscriptions) {
   public static Roll keep(int group, long... subscriptions) {
-    return new Roll(Records.KEEP, group, 0, subscriptions);
+    return new Roll(RecordKind.KEEP, group, 0, subscriptions);
   }
 
   public static Roll sleep(int group, long idleAt, long... subscriptions) {
-    return new Roll(Records.SLEEP, group, idleAt, subscriptions);
+    return new Roll(RecordKind.SLEEP, group, idleAt, subscriptions);
   }
 
   public byte[] toRecord() {
-    WireWriter out = new WireWriter().u8(kind).i32(group).varint(idleAt);
+    WireWriter out = new WireWriter().u8(kind.code()).i32(group).varint(idleAt);
     out.varint(subscriptions.length);
     Arrays.stream(subscriptions).forEach(out::varint);
     return out.toBytes();
@@ -32,7 +32,8 @@ public record Roll(byte kind, int group, long idleAt, long[] subscriptions) {
 
   public static Roll read(byte[] data, int at, int length) {
     WireReader in = new WireReader(data, at + 1, length - 1);
-    var roll = new Roll(data[at], in.i32(), Reach.readPosition(in), new long[in.count(1)]);
+    var roll =
+        new Roll(RecordKind.of(data, at), in.i32(), Reach.readPosition(in), new long[in.count(1)]);
     Arrays.setAll(roll.subscriptions, _ -> Reach.readPosition(in));
     if (in.hasMore()) {
       throw new MalformedException("a roll goes on past its last subscription");

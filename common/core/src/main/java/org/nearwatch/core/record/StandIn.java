@@ -66,7 +66,7 @@ public final class StandIn {
   }
 
   public static boolean isBlindRemove(byte[] data, int at) {
-    return data[at] == Records.REMOVE && hasWords(data, at);
+    return RecordKind.REMOVE.isAt(data, at) && hasWords(data, at);
   }
 
   private static boolean hasWords(byte[] data, int at) {

@@ -100,7 +100,7 @@ public record Tick(
       return false;
     }
     WireReader in = new WireReader(data, from, length);
-    return in.varint() > 0 && in.u8() == Records.PLAN;
+    return in.varint() > 0 && in.u8() == RecordKind.PLAN.code();
   }
 
   public void forEach(Visitor visitor) {
@@ -124,13 +124,24 @@ public record Tick(
     forEach(
         (_, bytes, at, size) -> {
           int kept =
-              switch (Records.kind(bytes, at)) {
-                case Records.SUBSCRIBE, Records.REVISE ->
+              switch (RecordKind.of(bytes, at)) {
+                case SUBSCRIBE, REVISE ->
                     Records.bringsKeywords(bytes, at)
                         ? Records.bodyFrom(bytes, Revision.searchAt(bytes, at)) - at
                         : 0;
-                case Records.WIDEN, Records.RESPELL -> size;
-                default -> 0;
+                case WIDEN, RESPELL -> size;
+                case POST,
+                    REMOVE,
+                    UNSUBSCRIBE,
+                    FILL,
+                    SLEEP,
+                    KEEP,
+                    NOTE,
+                    PLAN,
+                    EDIT,
+                    CLAIM,
+                    REPOST ->
+                    0;
               };
           out.bytes(bytes, at, kept);
         });

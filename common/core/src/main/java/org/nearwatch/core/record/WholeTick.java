@@ -167,8 +167,8 @@ public final class WholeTick {
     REMOVES,
     POSTS;
 
-    static Pass of(byte kind) {
-      return kind == Records.POST ? POSTS : kind == Records.REMOVE ? REMOVES : CHANGES;
+    static Pass of(RecordKind kind) {
+      return kind == RecordKind.POST ? POSTS : kind == RecordKind.REMOVE ? REMOVES : CHANGES;
     }
   }
 
@@ -202,11 +202,18 @@ public final class WholeTick {
       seen.defaultReturnValue(-1);
       tick.forEach(
           (_, data, at, _) -> {
-            byte kind = Records.kind(data, at);
-            if (kind == Records.REMOVE || Records.namesMany(kind) || kind == Records.REVISE) {
+            if (needsPasses(RecordKind.of(data, at))) {
               pass = Pass.CHANGES;
             }
           });
+    }
+
+    /** Whether it matters that such a record is applied before the posts of its tick. */
+    private static boolean needsPasses(RecordKind kind) {
+      return switch (kind) {
+        case REMOVE, REVISE, WIDEN, FILL, SLEEP, KEEP -> true;
+        case POST, SUBSCRIBE, UNSUBSCRIBE, RESPELL, NOTE, PLAN, EDIT, CLAIM, REPOST -> false;
+      };
     }
 
     /** Puts the next slice in the batch, and returns whether there was one. */
@@ -254,7 +261,7 @@ public final class WholeTick {
       int at = records.skip(length);
       boolean hasSpans = Records.isPostOrRemove(tick.data(), at);
       position++;
-      if ((pass != Pass.ALL && pass != Pass.of(Records.kind(tick.data(), at)))
+      if ((pass != Pass.ALL && pass != Pass.of(RecordKind.of(tick.data(), at)))
           || PostFacts.isOverdue(tick.data(), at)) {
         while (hasSpans && rest.varint() > 0) {
           rest.varint();

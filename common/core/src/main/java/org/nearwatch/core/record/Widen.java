@@ -41,7 +41,7 @@ public record Widen(int group, List<Entry> entries) {
   }
 
   public byte[] toRecord() {
-    WireWriter out = new WireWriter().u8(Records.WIDEN).i32(group);
+    WireWriter out = new WireWriter().u8(RecordKind.WIDEN.code()).i32(group);
     out.list(
         entries,
         (entry, _) -> {

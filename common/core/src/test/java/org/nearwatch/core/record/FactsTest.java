@@ -73,7 +73,7 @@ class FactsTest {
 
   @Test
   void aPostKeepsItsFactsItsWordsAndItsId() {
-    Records.check(Records.POST, POST, 0, POST.length);
+    Records.check(RecordKind.POST, POST, 0, POST.length);
     assertThat(PostFacts.of(POST, 0)).isEqualTo(FACTS);
     assertThat(PostFacts.expiresAtMillis(POST, 0)).isEqualTo(1234);
     assertThat(Arrays.copyOfRange(POST, Records.bodyFrom(POST, 0), POST.length)).isEqualTo(BODY);
@@ -93,7 +93,7 @@ class FactsTest {
     assertThat(PostFacts.of(Records.shortened(post, 0, post.length), 0)).isEqualTo(FACTS);
 
     byte[] remove = Removal.of(77, post, Removal.Reason.EXPIRED);
-    Records.check(Records.REMOVE, remove, 0, remove.length);
+    Records.check(RecordKind.REMOVE, remove, 0, remove.length);
     assertThat(Arrays.copyOfRange(remove, Records.wordsFrom(remove, 0), Records.wordsTo(remove, 0)))
         .isEqualTo(words);
     assertThat(Removal.post(remove, 0)).isEqualTo(77);
@@ -103,7 +103,7 @@ class FactsTest {
 
   @Test
   void aSubscribesKeywordsEndBeforeItsFilters() {
-    Records.check(Records.SUBSCRIBE, SUBSCRIBE, 0, SUBSCRIBE.length);
+    Records.check(RecordKind.SUBSCRIBE, SUBSCRIBE, 0, SUBSCRIBE.length);
     assertThat(
             Arrays.copyOfRange(
                 SUBSCRIBE, Records.wordsFrom(SUBSCRIBE, 0), Records.keywordsTo(SUBSCRIBE, 0)))
@@ -121,7 +121,7 @@ class FactsTest {
     for (int size = 65_480; size < 65_560; size++) {
       Tags tags = ALERTS.with(Tags.Tag.DATA, new byte[size]);
       byte[] record = tagged(0, tags);
-      Records.check(Records.SUBSCRIBE, record, 0, record.length);
+      Records.check(RecordKind.SUBSCRIBE, record, 0, record.length);
       SubscribeFacts facts = SubscribeFacts.of(record, 0);
       assertThat(facts.tags()).isEqualTo(tags);
       assertThat(facts.where()).isEqualTo(SubscribeFacts.of(SUBSCRIBE, 0).where());
@@ -152,7 +152,7 @@ class FactsTest {
   @Test
   void theRemoveOfAReplacedPostHasItsAttributesAndTheirCodes() {
     byte[] remove = Removal.replaced(77, POST);
-    Records.check(Records.REMOVE, remove, 0, remove.length);
+    Records.check(RecordKind.REMOVE, remove, 0, remove.length);
     assertThat(PostFacts.readAttributes(Removal.attributes(remove, 0)))
         .isEqualTo(FACTS.attributes());
     assertThat(Removal.reason(remove, 0)).isEqualTo(Removal.Reason.REPLACED);
@@ -254,14 +254,14 @@ class FactsTest {
 
   private static void use(byte[] record) {
     byte[] where = SubscribeFacts.of(SUBSCRIBE, 0).where();
-    if (Records.kind(record, 0) == Records.POST) {
+    if (RecordKind.POST.isAt(record, 0)) {
       var _ = PostFacts.of(record, 0);
       var _ = Where.passes(where, 0, where.length, record, 0);
-    } else if (Records.kind(record, 0) == Records.SUBSCRIBE) {
+    } else if (RecordKind.SUBSCRIBE.isAt(record, 0)) {
       where = SubscribeFacts.of(record, 0).where();
       var _ = Where.passes(where, 0, where.length, POST, 0);
       assertThat(Records.keywordsTo(record, 0)).isLessThanOrEqualTo(Records.wordsTo(record, 0));
-    } else if (Records.kind(record, 0) == Records.REMOVE) {
+    } else if (RecordKind.REMOVE.isAt(record, 0)) {
       var _ = codesOf(record);
       var _ = Records.id(record, 0, record.length);
     }

@@ -17,6 +17,7 @@ import org.nearwatch.core.io.LinkHandler;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.io.Redial;
 import org.nearwatch.core.record.Edition;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
@@ -242,7 +243,7 @@ final class MatcherLink implements LinkHandler {
     long id = in.varlong();
     byte[] subscribe = ofRead ? in.bytes() : null;
     if (subscribe != null) {
-      Records.check(Records.SUBSCRIBE, subscribe, 0, subscribe.length);
+      Records.check(RecordKind.SUBSCRIBE, subscribe, 0, subscribe.length);
     }
     int head = in.u8();
     int count = head & ~(DeliveryProtocol.DATED | DeliveryProtocol.REVISED);

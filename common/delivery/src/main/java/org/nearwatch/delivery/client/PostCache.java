@@ -3,6 +3,7 @@ package org.nearwatch.delivery.client;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.delivery.SharedPost;
@@ -28,7 +29,7 @@ final class PostCache {
     int slot = (int) HashCommon.mix(position) & (slots.length - 1);
     SharedPost post = slots[slot];
     if (post == null || post.position() != position) {
-      Records.check(Records.POST, in.array(), from, length);
+      Records.check(RecordKind.POST, in.array(), from, length);
       post = new SharedPost(position, Arrays.copyOfRange(in.array(), from, from + length));
       slots[slot] = post;
     }

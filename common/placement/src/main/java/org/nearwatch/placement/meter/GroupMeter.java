@@ -1,6 +1,7 @@
 package org.nearwatch.placement.meter;
 
 import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Revision;
 import org.nearwatch.core.record.SubscribeFacts;
@@ -98,8 +99,8 @@ final class GroupMeter {
 
   private void countChange(byte[] data, int at) {
     int search = Revision.searchAt(data, at);
-    boolean arrives = Records.kind(data, search) == Records.SUBSCRIBE;
-    if (!arrives && Records.kind(data, at) != Records.UNSUBSCRIBE) {
+    boolean arrives = RecordKind.SUBSCRIBE.isAt(data, search);
+    if (!arrives && !RecordKind.UNSUBSCRIBE.isAt(data, at)) {
       return;
     }
     int slots = arrives ? Records.k(data, search) + SubscribeFacts.spares(data, search) : 0;

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.nearwatch.core.plan.Branch;
 import org.nearwatch.core.plan.Split;
 import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Terms;
 import org.nearwatch.core.wire.WireReader;
@@ -64,7 +65,7 @@ class MatcherMeterTest implements CopyStates {
   private CopyReport second(long ofTheFeedMillis) {
     Picks picks = new Picks();
     for (int record = 0; record < batch.size(); record++) {
-      if (batch.kind(record) != Records.POST) {
+      if (batch.kind(record) != RecordKind.POST) {
         picks.add(record);
         continue;
       }

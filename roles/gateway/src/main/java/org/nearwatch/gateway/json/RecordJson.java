@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import org.nearwatch.core.record.BlindExpiry;
 import org.nearwatch.core.record.PostFacts;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.Revision;
@@ -23,11 +24,12 @@ public final class RecordJson {
 
   /** Whether {@link #feed} shows a record. The others are the cluster's own. */
   public static boolean isShown(byte[] record, int at, int length) {
-    return Records.isPostOrRemove(record, at)
-        || Records.kind(record, at) == Records.SUBSCRIBE
-        || Revision.isSent(record, at)
-        || (Records.kind(record, at) == Records.UNSUBSCRIBE
-            && !BlindExpiry.isRepeat(record, at, length));
+    return switch (RecordKind.of(record, at)) {
+      case POST, REMOVE, SUBSCRIBE -> true;
+      case REVISE -> Revision.isSent(record, at);
+      case UNSUBSCRIBE -> !BlindExpiry.isRepeat(record, at, length);
+      case RESPELL, WIDEN, FILL, SLEEP, KEEP, NOTE, PLAN, EDIT, CLAIM, REPOST -> false;
+    };
   }
 
   /** A line for each of the first {@code limit} records after a position that are shown. */
@@ -47,10 +49,10 @@ public final class RecordJson {
 
   private static void feedLine(
       JsonOut out, Seal seal, long position, byte[] record, int at, int length) {
-    byte kind = Records.kind(record, at);
-    if (kind == Records.POST) {
+    RecordKind kind = RecordKind.of(record, at);
+    if (kind == RecordKind.POST) {
       post(out.raw("{\"op\":\"post\","), position, record, at, length);
-    } else if (kind == Records.REMOVE) {
+    } else if (kind == RecordKind.REMOVE) {
       out.raw("{\"op\":\"remove\",\"id\":\"").raw(Records.id(record, at, length));
       out.raw("\",\"position\":")
           .number(position)
@@ -63,15 +65,15 @@ public final class RecordJson {
     } else {
       out.raw("{\"op\":")
           .string(
-              kind == Records.SUBSCRIBE
+              kind == RecordKind.SUBSCRIBE
                   ? "subscribe"
-                  : kind == Records.REVISE ? "resubscribe" : "unsubscribe");
+                  : kind == RecordKind.REVISE ? "resubscribe" : "unsubscribe");
       out.raw(",\"id\":\"").raw(seal.idOf(Records.key(record, at, position)));
       out.raw("\",\"position\":").number(position);
     }
-    if (kind == Records.UNSUBSCRIBE && Records.isExpiry(record, at, length)) {
+    if (kind == RecordKind.UNSUBSCRIBE && Records.isExpiry(record, at, length)) {
       out.raw(",\"reason\":\"expired\"");
-    } else if (kind == Records.SUBSCRIBE || kind == Records.REVISE) {
+    } else if (kind == RecordKind.SUBSCRIBE || kind == RecordKind.REVISE) {
       int search = Revision.searchAt(record, at);
       var body = new RecordBody(record, search, at + length - search);
       if (!body.name.isEmpty()) {

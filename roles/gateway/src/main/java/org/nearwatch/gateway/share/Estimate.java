@@ -1,5 +1,6 @@
 package org.nearwatch.gateway.share;
 
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Revision;
 import org.nearwatch.feed.Write;
@@ -18,8 +19,8 @@ final class Estimate {
   static int wordBytes(Write write) {
     byte[] record = write.subject();
     int at = Revision.searchAt(record, 0);
-    byte kind = Records.kind(record, at);
-    return kind == Records.POST || kind == Records.SUBSCRIBE
+    RecordKind kind = RecordKind.of(record, at);
+    return kind == RecordKind.POST || kind == RecordKind.SUBSCRIBE
         ? Records.wordsTo(record, at) - Records.wordsFrom(record, at)
         : 0;
   }

@@ -6,6 +6,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.cluster.Signal;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.feed.Write;
@@ -28,9 +29,9 @@ final class FillDebtors {
 
   static boolean needsFill(Write write) {
     byte[] record = write.subject();
-    return record[0] == Records.REVISE
+    return RecordKind.REVISE.isAt(record, 0)
         ? Records.bringsKeywords(record, 0)
-        : Records.kind(record, 0) == Records.SUBSCRIBE && SubscribeFacts.existing(record, 0);
+        : RecordKind.SUBSCRIBE.isAt(record, 0) && SubscribeFacts.existing(record, 0);
   }
 
   void note(Account writer, long first, long last) {

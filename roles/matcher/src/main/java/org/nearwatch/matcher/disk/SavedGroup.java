@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.record.Phrases;
 import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.record.WholeTick;
@@ -93,9 +94,8 @@ public final class SavedGroup {
 
   /** A feed with no store has only posts, notes, and records that name their group. */
   private boolean concerns(byte[] data, int at) {
-    return Records.kind(data, at) == Records.POST
-        || (Records.kind(data, at) != Records.NOTE
-            && Records.group(data, at) == checkpoint.group());
+    return RecordKind.POST.isAt(data, at)
+        || (Records.hasGroup(data, at) && Records.group(data, at) == checkpoint.group());
   }
 
   /** Begins to read the bodies at those of these positions that the checkpoint names. */

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Losses;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Terms;
 import org.nearwatch.core.record.Tick;
@@ -140,7 +141,7 @@ public final class BodyCheck implements FeedReader.Listener {
    * and a matcher those that make a post long.
    */
   private static boolean isSame(byte[] body, byte[] record) {
-    return Records.kind(body, 0) == Records.kind(record, 0)
+    return RecordKind.of(body, 0) == RecordKind.of(record, 0)
         && Records.latE7(body, 0) == Records.latE7(record, 0)
         && Records.lonE7(body, 0) == Records.lonE7(record, 0)
         && Arrays.equals(afterWords(body), afterWords(record))

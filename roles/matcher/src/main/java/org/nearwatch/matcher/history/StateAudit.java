@@ -6,6 +6,7 @@ import java.util.stream.IntStream;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.engine.Engine;
@@ -42,18 +43,18 @@ final class StateAudit {
             .filter(i -> batch.position(i) <= checkpoint.position())
             .toArray();
     for (int i : seen) {
-      if (batch.kind(i) == Records.SUBSCRIBE || batch.kind(i) == Records.UNSUBSCRIBE) {
+      if (batch.kind(i) == RecordKind.SUBSCRIBE || batch.kind(i) == RecordKind.UNSUBSCRIBE) {
         compare(batch.array(i), batch.offset(i), batch.position(i));
       }
     }
-    int[] posts = IntStream.of(seen).filter(i -> batch.kind(i) == Records.POST).toArray();
+    int[] posts = IntStream.of(seen).filter(i -> batch.kind(i) == RecordKind.POST).toArray();
     engine.apply(batch, posts, posts.length);
   }
 
   private void compare(byte[] data, int at, long position) {
     SubscriptionKey key = Records.key(data, at, position);
     boolean has = engine.contains(key.position());
-    if (Records.kind(data, at) == Records.UNSUBSCRIBE) {
+    if (RecordKind.UNSUBSCRIBE.isAt(data, at)) {
       absent.remove(key.position());
       hasEndedOne |= has && key.equals(engine.key(key.position()));
     } else if (!has && (Records.group(data, at) == checkpoint.group() || isInherited(key))) {

@@ -22,6 +22,7 @@ import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.BlindExpiry;
 import org.nearwatch.core.record.Phrases;
 import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Tick;
@@ -317,33 +318,32 @@ public final class Rebuilder {
               seed.engine(),
               part.through(),
               concerns.and(
-                  i -> batch.position(i) > seed.position() && batch.kind(i) != Records.SUBSCRIBE));
+                  i ->
+                      batch.position(i) > seed.position()
+                          && batch.kind(i) != RecordKind.SUBSCRIBE));
         }
       }
       host.storeBodies(batch);
     }
 
     private boolean hasOwner(int record) {
-      return batch.kind(record) == Records.SUBSCRIBE
-          || batch.kind(record) == Records.RESPELL
-          || batch.kind(record) == Records.REVISE
-          || (batch.kind(record) == Records.UNSUBSCRIBE
-              && !BlindExpiry.is(batch.array(record), batch.offset(record), batch.length(record)));
+      return batch.kind(record).audience() == RecordKind.Audience.SUBSCRIPTION
+          && !BlindExpiry.is(batch.array(record), batch.offset(record), batch.length(record));
     }
 
     private boolean isFor(Group group, int record) {
       return switch (batch.kind(record)) {
-        case Records.WIDEN, Records.FILL, Records.SLEEP, Records.KEEP ->
+        case WIDEN, FILL, SLEEP, KEEP ->
             Records.group(batch.array(record), batch.offset(record)) == group.id();
-        case Records.UNSUBSCRIBE -> true;
-        default -> batch.isPostOrRemove(record);
+        case POST, REMOVE, UNSUBSCRIBE -> true;
+        case SUBSCRIBE, RESPELL, REVISE, NOTE, PLAN, EDIT, CLAIM, REPOST -> false;
       };
     }
 
     private void noteIfEndedBeforeItsLoss(@Nullable Part owner, int record) {
       long at = batch.position(record);
       if (owner != null
-          && batch.kind(record) == Records.UNSUBSCRIBE
+          && batch.kind(record) == RecordKind.UNSUBSCRIBE
           && at < owner.group().bornAt()) {
         SubscriptionKey key = Records.key(batch.array(record), batch.offset(record), at);
         if (plan.losses().isLostAfter(key, at)) {
@@ -364,7 +364,7 @@ public final class Rebuilder {
     private @Nullable Part ownerOf(byte[] data, int at, long position) {
       SubscriptionKey key = Records.key(data, at, position);
       Group group = plan.locate(key);
-      boolean lost = Records.kind(data, at) == Records.SUBSCRIBE && plan.losses().lostAt(key) > 0;
+      boolean lost = RecordKind.SUBSCRIBE.isAt(data, at) && plan.losses().lostAt(key) > 0;
       return group == null || lost ? null : parts.get(group.id());
     }
 

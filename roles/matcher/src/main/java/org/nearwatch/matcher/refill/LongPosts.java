@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.storage.Sharding;
@@ -44,7 +45,7 @@ public final class LongPosts {
   public static void leaveToStore(RecordBatch batch, int shards) {
     for (int i = 0; shards > 0 && i < batch.size(); i++) {
       byte[] data = batch.array(i);
-      if (batch.kind(i) == Records.POST && isLong(data, batch.offset(i), batch.length(i))) {
+      if (batch.kind(i) == RecordKind.POST && isLong(data, batch.offset(i), batch.length(i))) {
         byte[] id = Records.id(data, batch.offset(i), batch.length(i));
         batch.leaveToStore(i, Sharding.ofPost(id, batch.position(i), shards));
       }
