@@ -22,6 +22,7 @@ class Request:
     path: str
     headers: Message
     body: str
+    port: int
 
     def json(self) -> Any:
         return json.loads(self.body)
@@ -35,6 +36,7 @@ class Answer:
     headers: dict[str, str] = field(default_factory=dict)
     hangs: bool = False
     """The connection then stays open and silent."""
+    keeps_alive: bool = False
 
 
 def serve(test: unittest.TestCase, answer: Callable[[Request], Answer]) -> str:
@@ -44,11 +46,14 @@ def serve(test: unittest.TestCase, answer: Callable[[Request], Answer]) -> str:
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
             body = self.rfile.read(int(self.headers.get("Content-Length", 0))).decode()
-            said = answer(Request(self.command, self.path, self.headers, body))
+            said = answer(Request(self.command, self.path, self.headers, body, self.client_address[1]))
             if said.status:
                 self.send_response(said.status)
                 for name, value in said.headers.items():
                     self.send_header(name, value)
+                if said.keeps_alive:
+                    self.send_header("Connection", "keep-alive")
+                    self.send_header("Content-Length", str(len(said.body.encode())))
                 self.end_headers()
                 self.wfile.write(said.body.encode())
             if said.hangs:

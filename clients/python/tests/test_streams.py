@@ -15,7 +15,7 @@ def event(name: str, **data: object) -> str:
 
 def delta(position: int, order: list[int], added: list[int]) -> str:
     insertions = [number for index, post in enumerate(added) for number in (order.index(post), index, 1.5)]
-    posts = [{"id": f"p{post}", "position": post, "text": "vélo \u2028 🚲"} for post in added]
+    posts = [{"id": f"p{post}", "position": post, "text": "vélo \u2028 🚲", "data": [[]]} for post in added]
     return event("results", position=position, changes=[[0, len(order), *insertions]], posts=posts)
 
 
@@ -75,12 +75,13 @@ class Watches(unittest.TestCase):
 
     def test_a_reader_that_changes_a_match_spoils_no_later_result(self) -> None:
         url, _ = play(self, stream(delta(5, [3], [3]), delta(6, [3, 6], [6]), end(7)))
-        ids = []
+        seen = []
         for each in Nearwatch(url).watch("s"):
             if isinstance(each, Result):
-                ids.append(each.matches[0]["id"])
+                seen.append((each.matches[0]["id"], json.dumps(each.matches[0]["data"])))
                 each.matches[0]["id"] = "mine"
-        self.assertEqual(ids, ["p3", "p3"])
+                each.matches[0]["data"][0].append("mine")
+        self.assertEqual(seen, [("p3", "[[]]")] * 2)
 
     def test_a_silent_stream_is_opened_again_and_a_refusal_is_raised(self) -> None:
         url, _ = play(self, stream(progress(4), hangs=True), Answer(401, '{"status":401,"detail":"no"}'))
@@ -91,7 +92,8 @@ class Watches(unittest.TestCase):
         self.assertEqual(raised.exception.status, 401)
 
     def test_comments_without_progress_are_reported_as_held_up(self) -> None:
-        url, _ = play(self, stream(progress(4), ":\n\n", end(5)))
+        # The comment is too long to arrive with the progress.
+        url, _ = play(self, stream(progress(4), f":{' ' * 100_000}\n\n", end(5)))
         watch = Nearwatch(url).watch("s")
         self.assertEqual(next(watch), Progress(4, "r"))
         watch._pulse._since_progress = 9

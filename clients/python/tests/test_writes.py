@@ -1,8 +1,10 @@
+import copy
 import json
 import os
 import threading
 import unittest
 import warnings
+from collections.abc import Callable
 from datetime import UTC, datetime
 from decimal import Decimal
 from typing import Any
@@ -78,6 +80,39 @@ class Writes(unittest.TestCase):
                 self.client.post(lat=1, lon=2, **bad)
             self.assertEqual((raised.exception.status, raised.exception.invalid), (400, True))
         self.assertEqual(self.batches, [])
+
+    def resent(self, data: str, edit: Callable[[Any], object], copied: Callable[[Any], Any] = copy.deepcopy) -> str:
+        """The end of what is sent for a search that was read with this data."""
+        search = copied(_json.parse(f'{{"id":"s","since":1,"data":{data}}}'))
+        edit(search)
+        self.client.resubscribe("s", search, key="k")
+        return self.batches[-1].body.partition('"key":"k"')[2].removeprefix(',"data":')[:-1]
+
+    def test_a_search_that_is_sent_back_has_every_edit_and_every_other_digit(self) -> None:
+        long = "0.12345678901234567890123"
+        cases: list[tuple[str, Callable[[Any], object], str]] = [
+            ('{"a":1.10,"a":1e400}', lambda s: s.update(paused=True), '{"a":1.10,"a":1e400}'),
+            ('{"a":1}', lambda s: s.pop("data"), ""),
+            ('{"a":1}', lambda s: s.update(data=None), "null"),
+            ('{"a":1}', lambda s: s["data"].update(a=True), '{"a":true}'),
+            ('{"a":1}', lambda s: s["data"].update(a=1.0), '{"a":1.0}'),
+            ('{"a":1.10,"b":1e400}', lambda s: s["data"].update(c=1.1), '{"a":1.10,"b":1e400,"c":1.1}'),
+            (f"[1,2.50,{long}]", lambda s: s["data"].pop(0), f"[2.50,{long}]"),
+            (f'{{"a":{long}}}', lambda s: s.update(data={"b": s["data"]["a"]}), f'{{"b":{long}}}'),
+        ]
+        for data, edit, sent in cases:
+            with self.subTest(data):
+                self.assertEqual(self.resent(data, edit), sent)
+
+    def test_an_edit_that_could_mean_two_things_is_refused(self) -> None:
+        def saved(search: object) -> Any:
+            return json.loads(json.dumps(search))
+
+        twins = "[0.10000000000000000001,0.10000000000000000002]"
+        self.assertRaises(NearwatchError, self.resent, twins, lambda s: s["data"].pop(0))
+        self.assertRaises(NearwatchError, self.resent, "1", lambda s: s.update(data_json="true"))
+        self.assertRaises(NearwatchError, self.resent, "1", lambda s: s.update(data=True), saved)
+        self.assertRaises(ValueError, self.resent, "1", lambda s: s.pop("data"), saved)
 
     def test_a_callback_that_would_wait_for_its_own_thread_is_told_so(self) -> None:
         raised: list[Exception] = []

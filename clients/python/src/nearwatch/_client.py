@@ -4,7 +4,7 @@ import os
 import random
 import re
 import ssl
-import weakref
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future
 from typing import Any, Generic, Self, TypeVar, Unpack, cast
@@ -15,8 +15,10 @@ from ._errors import NearwatchError
 from ._feeds import AlertFeed, ChangeFeed
 from ._gateways import Gateway, Gateways
 from ._guard import SOURCE, Line, random_name
-from ._queue import QUEUED_WRITES, WriteQueue, is_sender_thread
+from ._outcome import is_sender_thread
+from ._queue import QUEUED_WRITES, WriteQueue
 from ._streams import Stream
+from ._threads import PerProcess, apart
 from ._types import (
     Change,
     Ended,
@@ -73,6 +75,10 @@ class Writes(PostWrites[T]):
         A field that is left out is gone, except for `owner`. So change what `read` or `subscriptions` gave.
         """
         fields = {name: value for name, value in subscription.items() if name not in ("since", "position", "matches")}
+        has_lost_data = "since" in subscription and "data_json" in fields and "data" not in fields
+        # Unless the text is still the one that was read, either may be meant.
+        if has_lost_data and not isinstance(fields.pop("data_json"), _json.ReadText):
+            raise ValueError("this search has data_json but no data; remove both, or give both")
         return self._write({**fields, "op": "resubscribe", "id": id, "key": _or_random(key)})
 
     def unsubscribe(self, id: str) -> T:
@@ -133,14 +139,10 @@ class Nearwatch(Writes[Receipt]):
         members = [Gateway(url.strip(), token and token.strip(), tls) for url in listed]
         if not members:
             raise ValueError("give the URL of at least one gateway")
-        self._gateways = Gateways(members, patience, random.randrange(len(members)))
+        self._gateways = gateways = Gateways(members, patience, random.randrange(len(members)))
         self._silence = silence
-        self._begin_queue()
-        _clients.add(self)
-
-    def _begin_queue(self) -> None:
         # Refused writes have their own queue and choice of gateway, so that their tries hold up no other write.
-        self._queue = WriteQueue(self._gateways, WriteQueue(self._gateways.from_next()))
+        self._queue = PerProcess(lambda: WriteQueue(gateways, WriteQueue(gateways.from_next())))
 
     def __enter__(self) -> Self:
         return self
@@ -152,9 +154,9 @@ class Nearwatch(Writes[Receipt]):
         """Waits until every write has its outcome, and closes the idle connections. Streams are closed singly."""
         if is_sender_thread():
             raise RuntimeError("a future's callback cannot wait for the writes")
-        self._queue.flush()
+        self._queue.get().flush()
         for gateway in self._gateways.members:
-            gateway.close()
+            apart(gateway.close)
 
     def _submit(self, write: dict[str, Any]) -> Future[Receipt]:
         op = write["op"]
@@ -164,14 +166,12 @@ class Nearwatch(Writes[Receipt]):
             frees_room=op in ("unsubscribe", "withdraw"),
             fence=write.get("fence"),
         )
-        # From now on it cannot be cancelled.
-        line.outcome.set_running_or_notify_cancel()
         try:
             line.json = _json.line(write)
             if len(line.json) > _LINE_BYTES:
                 message = f"a write is at most 16 KiB, or 64 KiB for a subscription, got {len(line.json)} bytes"
                 raise NearwatchError(413, message)
-            if not self._queue.offer(line, wait=not is_sender_thread()):
+            if not self._queue.get().offer(line, wait=not is_sender_thread()):
                 raise NearwatchError(429, f"{QUEUED_WRITES} writes are waiting already")
         except NearwatchError as failure:
             failure.invalid = not failure.passing
@@ -219,23 +219,11 @@ class Nearwatch(Writes[Receipt]):
         """An owner's, oldest first. One that exists throughout comes exactly once, so you may end them as they come."""
         if not isinstance(owner, str):
             raise TypeError(f"owner must be a string, got {owner!r}")
-        return self._list({"owner": owner})
+        return _Listing(self._gateways, {"owner": owner})
 
     def all_subscriptions(self) -> Iterator[Subscribed]:
         """The same for all owners, which needs the operator's token."""
-        return self._list({})
-
-    def _list(self, query: dict[str, str]) -> Iterator[Subscribed]:
-        while True:
-            page = self._gateways.call(
-                "GET",
-                f"/v1/subscriptions?{urlencode({**query, 'limit': 1000}, quote_via=quote)}",
-                _has("subscriptions", list),
-            )
-            yield from page["subscriptions"]
-            if "cursor" not in page:
-                return
-            query = {**query, "cursor": page["cursor"]}
+        return _Listing(self._gateways, {})
 
     def read_token(self, ids: str | Sequence[str], ttl_s: int = 3600) -> str:
         """A token with which a browser may watch just this subscription, or up to 50 on one stream."""
@@ -290,16 +278,23 @@ def _has(name: str, kind: type) -> Callable[[dict[str, Any]], bool]:
     return lambda answer: isinstance(answer.get(name), kind)
 
 
-_clients: weakref.WeakSet[Nearwatch] = weakref.WeakSet()
+class _Listing(Iterator[Subscribed]):
+    """No generator, since one that has raised would go on as if the list were at its end."""
 
+    def __init__(self, gateways: Gateways, query: dict[str, str]) -> None:
+        self._gateways = gateways
+        self._query: dict[str, str] | None = query
+        self._page: deque[Subscribed] = deque()
 
-def _leave_all_to_the_parent() -> None:
-    """Web servers and task queues fork after their imports. The child gets its own connections, queue and source."""
-    for client in _clients:
-        client._begin_queue()
-        for gateway in client._gateways.members:
-            gateway.forget_connections()
-
-
-if hasattr(os, "register_at_fork"):
-    os.register_at_fork(after_in_child=_leave_all_to_the_parent)
+    def __next__(self) -> Subscribed:
+        while not self._page:
+            if self._query is None:
+                raise StopIteration
+            path = f"/v1/subscriptions?{urlencode({**self._query, 'limit': 1000}, quote_via=quote)}"
+            page = self._gateways.call("GET", path, _has("subscriptions", list))
+            following = {**self._query, "cursor": page["cursor"]} if "cursor" in page else None
+            self._page, self._query = deque(page["subscriptions"]), following
+        # As in a stream.
+        listed = self._page[0]
+        del self._page[0]
+        return listed

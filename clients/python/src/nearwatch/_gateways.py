@@ -1,5 +1,6 @@
 """HTTP to a list of gateways."""
 
+import functools
 import http.client
 import math
 import random
@@ -15,6 +16,7 @@ from urllib.parse import urlsplit
 
 from ._errors import NearwatchError, foreign_answer, refusal, unsent
 from ._json import parse
+from ._threads import PerProcess, apart
 
 # A gateway answers within 5 s, if only with a 503.
 ANSWER_SECONDS = 10.0
@@ -60,7 +62,7 @@ class Gateway:
         self._address = parts.hostname, parts.port or (443 if self._tls else 80)
         self._prefix = parts.path.rstrip("/")
         self._headers = {} if token is None else {"Authorization": f"Bearer {token}"}
-        self._idle: deque[tuple[http.client.HTTPConnection, float]] = deque()
+        self._idle = PerProcess[deque[tuple[http.client.HTTPConnection, float]]](deque)
 
     def ask(self, method: str, path: str, body: bytes | None = None, headers: Mapping[str, str] | None = None) -> str:
         """One try, which gives the body of a 2xx answer."""
@@ -71,16 +73,16 @@ class Gateway:
         except BaseException:
             connection.close()
             raise
-        if answer.will_close or len(self._idle) >= _MOST_IDLE:
+        if answer.will_close or len(self._idle.get()) >= _MOST_IDLE:
             connection.close()
         else:
-            self._idle.append((connection, time.monotonic()))
+            self._idle.get().append((connection, time.monotonic()))
         return text
 
     def _reuse(self) -> http.client.HTTPConnection | None:
         while True:
             try:
-                connection, since = self._idle.pop()
+                connection, since = self._idle.get().pop()
             except IndexError:
                 return None
             with selectors.DefaultSelector() as selector:
@@ -141,11 +143,6 @@ class Gateway:
         while connection := self._reuse():
             connection.close()
 
-    def forget_connections(self) -> None:
-        """For the child of a fork, which must neither use nor read its parent's."""
-        while self._idle:
-            self._idle.pop()[0].close()
-
 
 class Gateways:
     """It stays with one gateway until that one fails."""
@@ -170,11 +167,15 @@ class Gateways:
 
     def call(self, method: str, path: str, is_own: Callable[[dict[str, Any]], bool], body: bytes | None = None) -> Any:
         """Retries passing failures. `is_own` tells a gateway's answer from what a proxy may send in its place."""
+
+        def answer_of(gateway: Gateway) -> Any:
+            return parse(gateway.ask(method, path, body))
+
         patience = Patience(self.patience)
         while True:
             gateway = self.current
             try:
-                answer = parse(gateway.ask(method, path, body))
+                answer = apart(functools.partial(answer_of, gateway))
                 if not (isinstance(answer, dict) and is_own(answer)):
                     raise foreign_answer()
                 return answer

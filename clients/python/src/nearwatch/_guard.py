@@ -6,13 +6,12 @@ import re
 import secrets
 import time
 from collections.abc import Sequence
-from concurrent.futures import Future
 from dataclasses import dataclass, field
 
 from ._errors import NearwatchError, adding, after_doubt, foreign_answer, is_late, unsent
 from ._gateways import Gateway
 from ._json import parse
-from ._types import Receipt
+from ._outcome import Outcome
 
 SOURCE = re.compile("[A-Za-z0-9][A-Za-z0-9_.:-]{0,127}")
 
@@ -44,7 +43,7 @@ class Line:
     """Some try may have stored it, or may yet."""
     latest_date: float = math.inf
     """The latest position by which a try may be dated."""
-    outcome: Future[Receipt] = field(default_factory=Future)
+    outcome: Outcome = field(default_factory=Outcome)
 
 
 class WriteGuard:

@@ -3,7 +3,7 @@
 import json
 import math
 import re
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from datetime import datetime
 from decimal import Decimal
 from typing import Any
@@ -19,6 +19,21 @@ _HOLDERS = frozenset(["post", "posts", "matches", "added", "alerts", "subscripti
 _GAP = re.compile(r"[\s,:]*")
 _DEEPEST = 64
 
+# A float holds any number with fewer digits, unless its exponent is long too.
+_MAY_BE_ROUNDED = re.compile(r"[\d.]{17}|[eE][-+]?\d{3}")
+
+
+class ReadText(str):
+    """A `data_json` that the client has made. So if the `data` beside it differs, that is what the caller changed."""
+
+    __slots__ = ()
+
+
+class _Spelling(str):
+    """A number with a fraction or an exponent, as it was written."""
+
+    __slots__ = ()
+
 
 def _refuse_constant(name: str) -> None:
     raise ValueError(f"{name} is not JSON")
@@ -28,6 +43,7 @@ _DECODER = json.JSONDecoder(
     parse_int=lambda digits: int(digits) if len(digits) <= _LONGEST_INT else Decimal(digits),
     parse_constant=_refuse_constant,
 )
+_SPELLINGS = json.JSONDecoder(parse_int=_DECODER.parse_int, parse_float=_Spelling)
 _encode = json.JSONEncoder(ensure_ascii=False).encode
 
 
@@ -64,9 +80,18 @@ def _keep_data(text: str, at: int, value: Any, holders: frozenset[str]) -> int:
         else:
             at = _DECODER.raw_decode(text, start)[1]
         if name == "data":
-            value["data_json"] = text[start:at]
+            value["data_json"] = ReadText(text[start:at])
         at = _skip(text, at)
     return at + 1
+
+
+def copied(parsed: Any) -> Any:
+    """Shares no dict or list with it. `copy.deepcopy` takes several times as long."""
+    copy = parsed.copy()
+    for key, each in parsed.items() if isinstance(parsed, dict) else enumerate(parsed):
+        if isinstance(each, (dict, list)):
+            copy[key] = copied(each)
+    return copy
 
 
 def line(write: Mapping[str, Any]) -> bytes:
@@ -85,15 +110,62 @@ def _verbatim(write: Mapping[str, Any]) -> str:
         parsed = _DECODER.decode(text)
     except (ValueError, TypeError, RecursionError) as cause:
         raise NearwatchError(400, f"data_json must be the text of one JSON value: {cause}") from None
-    if write.get("data", parsed) != parsed:
-        raise NearwatchError(400, "data and data_json differ; leave out the one that is not meant")
-    return text.replace("\r", " ").replace("\n", " ")
+    if "data" not in write or _is_same(write["data"], parsed):
+        return text.replace("\r", " ").replace("\n", " ")
+    if not isinstance(text, ReadText):
+        raise NearwatchError(400, "data and data_json differ; leave out data_json, or give the same value in both")
+    spelled = _SPELLINGS.decode(text)
+    rounded = [each for each in _spellings_in(spelled) if _MAY_BE_ROUNDED.search(each)]
+    return _text("data", _respelled(write["data"], spelled, rounded, 0), 0)
+
+
+def _is_same(value: object, parsed: Any) -> bool:
+    """Unlike `==`, it tells 1 from 1.0 and True."""
+    if isinstance(value, Mapping) and isinstance(parsed, dict):
+        return value.keys() == parsed.keys() and all(_is_same(value[key], parsed[key]) for key in parsed)
+    if isinstance(value, list | tuple) and isinstance(parsed, list):
+        return len(value) == len(parsed) and all(map(_is_same, value, parsed))
+    plain = float(parsed) if isinstance(parsed, _Spelling) else parsed
+    return isinstance(value, type(plain)) and isinstance(value, bool) == isinstance(plain, bool) and value == plain
+
+
+def _spellings_in(spelled: object) -> Iterator[_Spelling]:
+    if isinstance(spelled, _Spelling):
+        yield spelled
+    elif isinstance(spelled, dict | list):
+        for each in spelled.values() if isinstance(spelled, dict) else spelled:
+            yield from _spellings_in(each)
+
+
+def _respelled(value: object, was: object, rounded: list[_Spelling], depth: int) -> object:
+    """Edited data, whose floats have the digits with which they were read. `was` is what stood in its place."""
+    if _is_same(value, was):
+        return was
+    if depth > _DEEPEST:
+        return value
+    match value:
+        case Mapping():
+            return {
+                key: _respelled(each, was.get(key) if isinstance(was, dict) else was, rounded, depth + 1)
+                for key, each in value.items()
+            }
+        case list() | tuple():
+            return [_respelled(each, was, rounded, depth + 1) for each in value]
+        case float():
+            near, anywhere = ([each for each in some if float(each) == value] for some in (_spellings_in(was), rounded))
+            found = near or anywhere
+            if len(set(found)) > 1 and any(each in rounded for each in found):
+                raise NearwatchError(400, f"{value} in data may be {' or '.join(found)}; give it as a Decimal")
+            return found[0] if found else value
+    return value
 
 
 def _text(name: str, value: object, depth: int) -> str:
     if depth > _DEEPEST:
         raise NearwatchError(400, f"{name} is nested too deeply, or holds itself")
     match value:
+        case _Spelling():
+            return value
         case str() | bool() | None:
             return _encode(value)
         case int():

@@ -3,13 +3,15 @@
 import threading
 import time
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from ._errors import NearwatchError, is_late, refusal
 from ._gateways import ANSWER_SECONDS, Gateway, Gateways, Patience
 from ._guard import Line, WriteGuard
 from ._json import parse
+from ._outcome import Sender
+from ._threads import apart
 from ._types import Receipt
 
 QUEUED_WRITES = 20_000
@@ -30,20 +32,13 @@ _Try = tuple[list[Line], NearwatchError | None]
 """The writes that must be sent again, and why."""
 
 
-class _Sender(threading.Thread):
-    pass
-
-
-def is_sender_thread() -> bool:
-    """A future's callbacks run there, and so must not wait for another write."""
-    return isinstance(threading.current_thread(), _Sender)
-
-
 class WriteQueue:
     """Sends whatever has gathered as one batch, one batch at a time, on a thread that runs while there is any.
 
     Only unsubscribes and withdrawals go ahead of writes that keep being refused for want of room, since they make the
     room for those. `refused` takes the subscribes that were refused singly, unless this is that queue.
+
+    A caller takes no lock, and hands its write over in one step. So a signal's handler may raise or write at any point.
     """
 
     def __init__(self, gateways: Gateways, refused: "WriteQueue | None" = None) -> None:
@@ -51,13 +46,14 @@ class WriteQueue:
         self._refused = refused
         self._guard = WriteGuard()
 
+        self._offered: deque[Line] = deque()
+        # Those of the waiting writes that free room. They have places that refused posts cannot fill.
+        self._removals: set[Line] = set()
         self._changed = threading.Condition()
-        self._queue: deque[Line] = deque()
-        # How many in the queue free room. They have places that refused posts cannot fill.
-        self._removals = 0
         self._sending = False
 
         # The rest belongs to the sending thread.
+        self._queue: deque[Line] = deque()
         self._waits = Patience()
         self._batch_bytes = _BATCH_BYTES
         # How many tries in a row have got 429, or met a full log.
@@ -72,24 +68,48 @@ class WriteQueue:
 
     def offer(self, line: Line, *, wait: bool) -> bool:
         """Says whether there was room."""
-        with self._changed:
-            while (self._removals if line.frees_room else len(self._queue)) >= QUEUED_WRITES:
-                if not wait:
-                    return False
-                self._changed.wait()
-                line.since = time.monotonic()
-            if not self._sending:
-                _Sender(target=self._drain, name="nearwatch-writes", daemon=False).start()
-                self._sending = True
-            self._queue.append(line)
-            self._removals += line.frees_room
-            return True
+        while not self._has_room_for(line):
+            if not wait:
+                return False
+            apart(lambda: self._await(lambda: self._has_room_for(line)))
+            line.since = time.monotonic()
+        try:
+            if line.frees_room:
+                self._removals.add(line)
+            self._offered.append(line)
+            self._rouse()
+        except BaseException:
+            # Or else the write would wait for the next one, which may come much later.
+            self._rouse()
+            raise
+        return True
 
     def flush(self) -> None:
-        with self._changed:
-            self._changed.wait_for(lambda: not self._sending)
+        apart(lambda: self._await(lambda: not self._sending))
         if self._refused:
             self._refused.flush()
+
+    def _has_room_for(self, line: Line) -> bool:
+        return (len(self._removals) if line.frees_room else len(self._offered) + len(self._queue)) < QUEUED_WRITES
+
+    def _await(self, condition: Callable[[], bool]) -> None:
+        self._start_sender()
+        with self._changed:
+            self._changed.wait_for(condition)
+
+    def _rouse(self) -> None:
+        if not self._sending:
+            apart(self._start_sender)
+
+    def _start_sender(self) -> None:
+        with self._changed:
+            if self._offered and not self._sending:
+                Sender(target=self._drain, name="nearwatch-writes", daemon=False).start()
+                self._sending = True
+
+    def _gather(self) -> None:
+        while self._offered:
+            self._queue.append(self._offered.popleft())
 
     def _drain(self) -> None:
         self._waits = Patience()
@@ -107,6 +127,9 @@ class WriteQueue:
 
     def _take(self) -> list[Line]:
         with self._changed:
+            # First, so that a caller whose write is not gathered here sees to a sender.
+            self._sending = False
+            self._gather()
             if self._refusals >= _REFUSALS_TO_OVERTAKE and not self._is_overtaking:
                 self._move_removals_ahead()
             self._is_overtaking = self._ahead > 0
@@ -116,7 +139,7 @@ class WriteQueue:
             while self._queue and len(lines) < most and size < self._batch_bytes:
                 lines.append(self._queue.popleft())
                 size += len(lines[-1].json) + 1
-                self._removals -= lines[-1].frees_room
+            self._removals.difference_update(lines)
             self._ahead = max(0, self._ahead - len(lines))
             self._sending = bool(lines)
             self._changed.notify_all()
@@ -145,9 +168,8 @@ class WriteQueue:
         if (late and not self._was_late) or (fenced and not self._was_fenced):
             self._was_late |= late
             self._was_fenced |= fenced
-            with self._changed:
-                self._queue.extendleft(reversed(again))
-                self._removals += sum(line.frees_room for line in again)
+            self._queue.extendleft(reversed(again))
+            self._removals.update(line for line in again if line.frees_room)
             if self._is_overtaking:
                 self._ahead += len(again)
             return
@@ -237,20 +259,22 @@ class WriteQueue:
         self._waits = Patience()
         if self._refused:
             now = time.monotonic()
-            with self._changed:
-                for line in self._queue:
-                    line.since = now
+            self._gather()
+            for line in self._queue:
+                line.since = now
 
     def _requeue(self, again: list[Line], failure: NearwatchError) -> bool:
         """Fails all that are out of patience, sent or not, and says whether any are left."""
         kept: list[Line] = []
         spent: list[Line] = []
         with self._changed:
+            self._gather()
             # Refused writes have lost their order already, and take turns.
             for line in [*again, *self._queue] if self._refused else [*self._queue, *again]:
                 (spent if self._is_out_of_patience(line) else kept).append(line)
             self._queue = deque(kept)
-            self._removals = sum(line.frees_room for line in kept)
+            self._removals.update(line for line in again if line.frees_room)
+            self._removals.difference_update(spent)
             self._changed.notify_all()
         for line in spent:
             self._guard.give_up(line, failure)

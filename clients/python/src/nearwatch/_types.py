@@ -26,7 +26,7 @@ class Post(TypedDict, total=False):
     expires_at: datetime | str | None
     data: Any
     data_json: str
-    """JSON text that is sent as it stands. Any `data` beside it must be the same."""
+    """JSON text that is sent as it stands. Any `data` beside it must be the same, unless the text is from a read."""
 
 
 class Subscription(TypedDict, total=False):

@@ -6,6 +6,7 @@ from http.client import HTTPMessage, HTTPResponse
 
 from ._errors import NearwatchError
 from ._gateways import Gateway, Gateways
+from ._json import copied
 from ._streams import Event, Stream
 from ._types import Ended, Match, Progress, Result
 from ._upload import Upload
@@ -30,7 +31,7 @@ class Watch(Stream[Result | Progress | Ended]):
         # The ids of the present connection, which its events name by their index.
         self._asked: list[str] = []
         kept = [result for result in results if result.id in self._live]
-        self._latest = {result.id: tuple(result.matches) for result in kept}
+        self._latest = {result.id: tuple(map(copied, result.matches)) for result in kept}
         # As of here the reader has every result; 0 before the first progress.
         self._known_at = known.position
         self._run = known.run
@@ -98,7 +99,7 @@ class Watch(Stream[Result | Progress | Ended]):
         self._latest[subscription] = tuple(matches)
         if self._latest[subscription] != before:
             # Copies, so that what a reader does with them cannot spoil a later result.
-            yield Result(subscription, self._position, [match.copy() for match in matches])
+            yield Result(subscription, self._position, list(map(copied, matches)))
 
 
 def _insert(before: Sequence[Match], insertions: Sequence[int], posts: Sequence[Match]) -> list[Match]:
