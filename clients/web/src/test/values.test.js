@@ -39,3 +39,60 @@ test("a withdrawal whose key is null gets a random one", async (t) => {
   await client.withdraw("a", null);
   assert.match(JSON.parse(requests[0].body).key, /^[0-9a-f]{32}$/);
 });
+
+const [USER, TWIN] = ["1234567890123456789", "1234567890123456790"];
+const COPIES = [
+  (search) => search,
+  (search) => ({ ...search }),
+  structuredClone,
+  (search) => JSON.parse(JSON.stringify(search)),
+];
+
+/** Reads or lists a search with these members, edits a copy of it, and gives the same members as they are sent back. */
+async function resent(t, members, copy, edit, isListed = false) {
+  const search = `{"id":"s","since":1,"position":2,${members}}`;
+  const { client, requests } = await scripted(t, [
+    (response) => response.end(isListed ? `{"subscriptions":[{"id":"r"},${search}]}` : search),
+    answer(200, { position: 3 }),
+  ]);
+  const edited = copy(isListed ? (await client.subscriptionPage()).subscriptions[1] : await client.read("s"));
+  edit(edited);
+  await client.resubscribe("s", edited);
+  return requests[1].body.replace(/^.*"key":"\w+",?|}$/g, "");
+}
+
+test("a search that is sent back has every edit and every other digit, however it was copied", async (t) => {
+  const whole = `"where":{"seller":{"not":[${USER},${TWIN}]}},"data":{"a":1.10,"a":-0.0,"b":${USER}}`;
+  const cases = [
+    [whole, (search) => Object.assign(search, { paused: true }), whole],
+    [`"data":${USER}`, () => {}, `"data":${USER}`],
+    [`"data":{"a":1}`, (search) => delete search.data, ""],
+    [`"data":{"a":1}`, (search) => Object.assign(search.data, { a: true }), `"data":{"a":true}`],
+    [`"data":{"a":1.10}`, (search) => Object.assign(search.data, { b: 1.1 }), `"data":{"a":1.10,"b":1.1}`],
+    [`"data":{"a":${USER}}`, (search) => Object.assign(search, { data: [search.data.a] }), `"data":[${USER}]`],
+    [`"where":{"a":[1,${USER}]}`, (search) => search.where.a.shift(), `"where":{"a":[${USER}]}`],
+    [`"where":{"a":${USER},"b":${TWIN}}`, (search) => delete search.where.a, `"where":{"b":${TWIN}}`],
+  ];
+  for (const [members, edit, sent] of cases) {
+    for (const [index, copy] of COPIES.entries()) {
+      assert.equal(await resent(t, members, copy, edit, index % 2 === 1), sent);
+    }
+  }
+  assert.equal(await resent(t, `"data":[1e400,1]`, COPIES[0], (search) => search.data.pop()), `"data":[1e400]`);
+  assert.equal(
+    await resent(t, `"data":1.0`, COPIES[3], (search) => Object.assign(search, { dataJson: "2.0" })),
+    `"data":2.0`,
+  );
+});
+
+test("a search whose digits are in doubt is refused", async (t) => {
+  const twins = resent(t, `"where":{"a":[${USER},${TWIN}]}`, COPIES[0], (search) => search.where.a.shift());
+  await assert.rejects(twins, { status: 400, message: new RegExp(`may be ${USER} or ${TWIN}`) });
+  const picked = resent(
+    t,
+    `"data":${USER}`,
+    ({ data }) => ({ data }),
+    () => {},
+  );
+  await assert.rejects(picked, { status: 400, message: /in data may have been rounded/ });
+});

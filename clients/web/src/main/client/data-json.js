@@ -1,14 +1,15 @@
 // Users' data as text. JSON.parse rounds long numbers and drops repeated keys, and Node 20 cannot give their source.
 
 import { NearwatchError } from "./error.js";
+import { needsSpelling, respelled } from "./respelling.js";
 
-/** @import { Match } from "./nearwatch.js" */
+/** @import { AsRead, Match } from "./nearwatch.js" */
 
 /** A whole string, a bracket, a comma or a colon. What lies between these is numbers, words and spaces. */
 const TOKENS = /"[^"\\]*(?:\\.[^"\\]*)*"|[[\]{},:]/g;
 
 /**
- * Parses an event or the answer to a read, and gives whatever has `data` its `dataJson`.
+ * Parses an event or a post, and gives whatever has `data` its `dataJson`.
  * @param {string} json
  */
 export function parseResult(json) {
@@ -24,11 +25,19 @@ export function parseAlerts(json) {
 }
 
 /**
+ * The same for the answer to a read. A search also gets `asRead`, if parsing has lost anything.
+ * @param {string} json
+ */
+export function parseReading(json) {
+  return withAsRead(json, parseWithData(json, ["matches"]), []);
+}
+
+/**
  * The same for a page of subscriptions.
  * @param {string} json
  */
 export function parsePage(json) {
-  return parseWithData(json, ["subscriptions"]);
+  return withAsRead(json, parseWithData(json, ["subscriptions"]), ["subscriptions"]);
 }
 
 /**
@@ -37,12 +46,32 @@ export function parsePage(json) {
  */
 function parseWithData(json, holders) {
   const whole = JSON.parse(json);
-  if (!json.includes('"data"')) return whole;
-  for (const { member, element, text } of dataTexts(json, holders)) {
-    const holder = member === undefined ? whole : whole[member];
-    withDataJson(Array.isArray(holder) ? holder[element] : holder, text);
+  for (const { holder, text } of textsOf("data", json, whole, holders)) withDataJson(holder, text);
+  return whole;
+}
+
+/**
+ * `asRead` is an ordinary member, so that every kind of copy keeps it.
+ * @param {string} json
+ * @param {any} whole
+ * @param {string[]} holders
+ */
+function withAsRead(json, whole, holders) {
+  for (const field of ["where", "data"]) {
+    for (const { holder, text } of textsOf(field, json, whole, holders)) {
+      if (needsSpelling(text)) holder.asRead = { ...holder.asRead, [field]: text };
+      if (field === "data") Object.defineProperty(holder, "toJSON", { value: savedSearch });
+    }
   }
   return whole;
+}
+
+/**
+ * With `asRead.data`, a `dataJson` that was only saved can be told from one that the caller has given.
+ * @this {{dataJson: string, asRead?: AsRead}}
+ */
+function savedSearch() {
+  return { ...this, dataJson: this.dataJson, asRead: { ...this.asRead, data: this.dataJson } };
 }
 
 /**
@@ -53,7 +82,10 @@ function parseWithData(json, holders) {
  * @param {string | void} dataJson
  */
 function withDataJson(match, dataJson) {
-  return Object.defineProperties(match, { dataJson: { value: dataJson }, toJSON: { value: savedForm } });
+  return Object.defineProperties(match, {
+    dataJson: { value: dataJson },
+    toJSON: { value: savedForm, configurable: true },
+  });
 }
 
 /** @this {Match} */
@@ -94,10 +126,14 @@ export function matchOf(post, distance_m) {
 
 /**
  * Users' own names may be "data" too, so it goes by where a name stands.
+ * @param {string} field
  * @param {string} json
+ * @param {any} whole The same, parsed.
  * @param {string[]} holders
  */
-function* dataTexts(json, holders) {
+function* textsOf(field, json, whole, holders) {
+  const quoted = `"${field}"`;
+  if (!json.includes(quoted)) return;
   let depth = 0;
   let previous = "";
   /** @type {string | undefined} The holder that it is in. */
@@ -107,7 +143,8 @@ function* dataTexts(json, holders) {
   let from = -1;
   for (const { 0: token, index } of json.matchAll(TOKENS)) {
     if (depth === dataDepth && from >= 0 && (token === "," || token === "}")) {
-      yield { member, element, text: json.slice(from, index) };
+      const holder = member === undefined ? whole : whole[member];
+      yield { holder: Array.isArray(holder) ? holder[element] : holder, text: json.slice(from, index) };
       from = -1;
     }
     if (depth === 1 && token === ":") {
@@ -115,7 +152,7 @@ function* dataTexts(json, holders) {
       element = 0;
       dataDepth = 1;
     }
-    if (depth === dataDepth && token === ":" && previous === '"data"') from = index + 1;
+    if (depth === dataDepth && token === ":" && previous === quoted) from = index + 1;
     if (depth === 1 && member && (token === "{" || token === "[")) dataDepth = token === "{" ? 2 : 3;
     if (depth === 2 && token === ",") element++;
     if (token === "{" || token === "[") depth++;
@@ -125,14 +162,25 @@ function* dataTexts(json, holders) {
 }
 
 /**
- * A write as one line of JSON. Its `dataJson`, if any, stands in for its `data`.
- * @param {{dataJson?: string}} write
+ * A write as one line of JSON. Its `dataJson`, if any, stands in for its `data`, unless it is only what was read.
+ * @param {{dataJson?: string, asRead?: AsRead, data?: unknown, where?: unknown}} write
  */
-export function writeLine({ dataJson, ...fields }) {
-  if (dataJson === undefined) return JSON.stringify(fields, unaltered);
-  JSON.parse(dataJson); // Throws unless it is one value, so it cannot add a field or a line.
-  const data = dataJson.replace(/[\r\n]/g, " ").replace(/\p{Cs}/gu, (half) => JSON.stringify(half).slice(1, -1));
-  return `${JSON.stringify({ ...fields, data: undefined }, unaltered).slice(0, -1)},"data":${data}}`;
+export function writeLine({ dataJson, asRead, ...fields }) {
+  if (dataJson === undefined && !asRead) return JSON.stringify(fields, unaltered);
+  const { data, where, ...plain } = fields;
+  const isGiven = dataJson !== undefined && dataJson !== asRead?.data;
+  const texts = {
+    where: respelled("where", where, asRead?.where, unaltered),
+    data: isGiven ? dataJson : respelled("data", data, asRead?.data, unaltered),
+  };
+  const members = Object.entries(texts).map(([name, text]) => (text === undefined ? "" : `,"${name}":${inLine(text)}`));
+  return `${JSON.stringify(plain, unaltered).slice(0, -1)}${members.join("")}}`;
+}
+
+/** @param {string} text */
+function inLine(text) {
+  JSON.parse(text); // Throws unless it is one value, so it cannot add a field or a line.
+  return text.replace(/[\r\n]/g, " ").replace(/\p{Cs}/gu, (half) => JSON.stringify(half).slice(1, -1));
 }
 
 /**

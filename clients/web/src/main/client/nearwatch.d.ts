@@ -114,6 +114,14 @@ export type Subscription = {
      * The same as JSON text, as for a post.
      */
     dataJson?: string;
+    /**
+     * Comes with a search that was read, if parsing has lost anything. Leave it there.
+     */
+    asRead?: AsRead;
+};
+export type AsRead = {
+    where?: string;
+    data?: string;
 };
 export type Subscribed = Omit<Subscription, "key"> & {
     id: string;
@@ -330,6 +338,12 @@ export type Watch = {
  * @property {string} [expires_at] An RFC 3339 time, at which it ends. The cluster needs a store.
  * @property {unknown} [data] Any JSON of up to 1 KiB. It comes back in reads, lists and alerts.
  * @property {string} [dataJson] The same as JSON text, as for a post.
+ * @property {AsRead} [asRead] Comes with a search that was read, if parsing has lost anything. Leave it there.
+ */
+/**
+ * @typedef {object} AsRead The texts from which a search was parsed. Its numbers go back with their digits from these.
+ * @property {string} [where]
+ * @property {string} [data]
  */
 /** @typedef {Omit<Subscription, "key"> & {id: string, since: number}} Subscribed `since` is its position. */
 /**

@@ -1,6 +1,6 @@
 // A Nearwatch client for browsers and Node 20. It needs no build step: the folder is used as it is.
 
-import { parseAlerts, parsePage, parseResult } from "./data-json.js";
+import { parseAlerts, parsePage, parseReading, parseResult } from "./data-json.js";
 import { NearwatchError } from "./error.js";
 import { FeedStream } from "./feed-stream.js";
 import { Gateways } from "./gateways.js";
@@ -60,6 +60,13 @@ export { NearwatchError };
  * @property {string} [expires_at] An RFC 3339 time, at which it ends. The cluster needs a store.
  * @property {unknown} [data] Any JSON of up to 1 KiB. It comes back in reads, lists and alerts.
  * @property {string} [dataJson] The same as JSON text, as for a post.
+ * @property {AsRead} [asRead] Comes with a search that was read, if parsing has lost anything. Leave it there.
+ */
+
+/**
+ * @typedef {object} AsRead The texts from which a search was parsed. Its numbers go back with their digits from these.
+ * @property {string} [where]
+ * @property {string} [data]
  */
 
 /** @typedef {Omit<Subscription, "key"> & {id: string, since: number}} Subscribed `since` is its position. */
@@ -237,7 +244,9 @@ export class Nearwatch {
     const { since, position, matches, ...fields } = /** @type {Subscription & Partial<Subscribed & Result>} */ (
       subscription
     );
-    return this.#writes.add({ ...fields, op: "resubscribe", id, key: fields.key ?? randomName() });
+    // Even without one, a number that may have been rounded is refused.
+    const asRead = fields.asRead ?? {};
+    return this.#writes.add({ ...fields, asRead, op: "resubscribe", id, key: fields.key ?? randomName() });
   }
 
   /** @param {string} id */
@@ -251,7 +260,7 @@ export class Nearwatch {
    * @returns {Promise<Result & Subscribed>}
    */
   async read(id) {
-    return parseResult(await this.#lookUp("/v1/subscriptions/", id));
+    return parseReading(await this.#lookUp("/v1/subscriptions/", id));
   }
 
   /**

@@ -3,7 +3,7 @@ import { NearwatchError } from "./error.js";
 import { QUEUED_WRITES, WriteQueue } from "./write-queue.js";
 
 /** @import { Gateways } from "./gateways.js" */
-/** @import { Receipt } from "./nearwatch.js" */
+/** @import { AsRead, Receipt } from "./nearwatch.js" */
 
 /** Over the 64 KiB that a gateway takes. It only keeps one line from sinking its batch. */
 const LINE_CHARS = 66 << 10;
@@ -19,7 +19,7 @@ export class WriteBatcher {
   }
 
   /**
-   * @param {{op: string, id?: string, key?: string, fence?: string, dataJson?: string}} write
+   * @param {{op: string, id?: string, key?: string, fence?: string, dataJson?: string, asRead?: AsRead}} write
    * @returns {Promise<Receipt>}
    */
   add(write) {

@@ -1,0 +1,28 @@
+# A search that was read and sent back lost digits, or kept what had been changed
+
+**Found by** testers of the clients.
+
+**How it showed.**
+
+- JavaScript: pausing a search rounded a 64-bit user id in `data`, and a blocked seller's id in `where`.
+- Python: `del search["data"]` and a change of `1` to `True` got a receipt and did nothing. Any other edit of `data` was refused. Results also shared their `attributes` and `data` with the watch, so a reader could spoil later ones.
+- Java and the command line: `1e3` went back as `1E+3`, `-0` as `0`, and a repeated key was dropped. One `1e-9999999999` in a filter made its whole page unreadable.
+
+**Cause.** A read gives the value twice, parsed and as text, and nothing said which of the two the caller had changed. JavaScript had no text for `where`, and its own spread dropped that of `data`.
+
+**Fix.** The parsed value decides, and the text only supplies digits. What is unchanged keeps its text. In an edited part, a number is looked up by its value, first where it stood and then anywhere. Two long numbers that parse alike cannot be told apart in an edited list, and are refused. Matching by index was rejected: deleting the first of two such ids would have kept the wrong one.
+
+| Where the text lives, in JavaScript | Outcome |
+|---|---|
+| A hidden property, or a `WeakMap` | Lost by `{ ...search, paused: true }`, which is how people write it, or by a trip through storage |
+| A symbol | Survives a spread only |
+| Read the search again within `resubscribe` | The change would lose its place among the writes, and fail when reads do |
+| **An ordinary member, `asRead`, only where parsing lost something** | Chosen. Without it, a whole number over 2^53 is refused |
+
+Python's integers are exact, so it needs only to know whether `data_json` is still the one that was read. That is a subclass of `str`, which survives copies and pickles. After a trip through JSON, two that disagree are refused. Java's tree has numbers that print as they were read.
+
+**Cost.** Python copies each match of a result to its depth. A JavaScript `resubscribe` refuses a hand-written `1e18` too.
+
+**Left.** `JSON.stringify` writes an infinity as `null`. So a `1e400` in `data` that a program has stored so counts as edited.
+
+**Tests.** The last two of `values.test.js`; `test_a_search_that_is_sent_back…`, `test_an_edit_that_could_mean_two_things…` and `test_a_reader_that_changes_a_match…` in Python; the first two of `SubscriptionTest`. All failed before.
