@@ -41,7 +41,18 @@ public final class FolderDisk implements Disk, Closeable {
   /** Null if it only reads. */
   private final @Nullable FileChannel lock;
 
+  private final boolean readsThroughMaps;
+
   public FolderDisk(Path nodeFolder) throws IOException {
+    this(nodeFolder, /* readsThroughMaps= */ true);
+  }
+
+  /**
+   * @param readsThroughMaps whether {@link DiskFile#readChecked} may. That saves a system call, but
+   *     a disk that hangs in it stops every thread of the process
+   */
+  FolderDisk(Path nodeFolder, boolean readsThroughMaps) throws IOException {
+    this.readsThroughMaps = readsThroughMaps;
     folder = OwnerOnly.folder(Durably.createPrivate(nodeFolder.toAbsolutePath()).resolve("files"));
     store = Files.getFileStore(folder);
     lock = FileChannel.open(nodeFolder.resolve("lock"), CREATE, WRITE);
@@ -57,6 +68,7 @@ public final class FolderDisk implements Disk, Closeable {
     this.folder = folder;
     this.store = store;
     lock = null;
+    readsThroughMaps = true;
   }
 
   /** A disk that takes no lock, and opens files only to read them. */
@@ -74,7 +86,8 @@ public final class FolderDisk implements Disk, Closeable {
   @Override
   public DiskFile open(String name) throws IOException {
     return new ChannelFile(
-        FileChannel.open(use(name), lock == null ? Set.of(READ) : Set.of(CREATE, READ, WRITE)));
+        FileChannel.open(use(name), lock == null ? Set.of(READ) : Set.of(CREATE, READ, WRITE)),
+        readsThroughMaps);
   }
 
   @Override
@@ -138,7 +151,7 @@ public final class FolderDisk implements Disk, Closeable {
     }
   }
 
-  /** Open to a test, which has no other way to make a sync fail. */
+  /** Open to a test, which has no other way to make a sync or a mapping fail. */
   static class ChannelFile implements DiskFile {
     private final FileChannel channel;
     private final Object syncing = new Object();
@@ -147,7 +160,10 @@ public final class FolderDisk implements Disk, Closeable {
     private @Nullable Arena mapping;
     private volatile @Nullable MemorySegment mapped;
 
-    ChannelFile(FileChannel channel) throws IOException {
+    private volatile boolean readsThroughMap;
+
+    ChannelFile(FileChannel channel, boolean readsThroughMap) throws IOException {
+      this.readsThroughMap = readsThroughMap;
       this.channel = channel;
       size = channel.size();
       syncedSize = size;
@@ -188,9 +204,18 @@ public final class FolderDisk implements Disk, Closeable {
     @SuppressWarnings("ThreadPriorityCheck")
     public boolean readChecked(long offset, byte[] into, int length, BooleanSupplier isSound)
         throws IOException {
-      MemorySegment known = mapped;
-      MemorySegment whole = known == null ? map() : known;
-      if (offset + length > whole.byteSize()) {
+      MemorySegment whole = mapped;
+      if (whole == null && readsThroughMap) {
+        try {
+          whole = map();
+        } catch (IOException refused) {
+          // The system is short of address space or mappings, which says nothing of the bytes.
+          readsThroughMap = false;
+        }
+      }
+      if (whole == null) {
+        return DiskFile.super.readChecked(offset, into, length, isSound);
+      } else if (offset + length > whole.byteSize()) {
         throw new EOFException("a read runs past the end of the file");
       }
       // Else a skipped copy could leave the right bytes there, and its error be thrown elsewhere.
@@ -236,13 +261,17 @@ public final class FolderDisk implements Disk, Closeable {
       MemorySegment whole = mapped;
       if (whole == null) {
         mapping = Arena.ofShared();
-        whole = channel.map(FileChannel.MapMode.READ_ONLY, 0, size, mapping);
+        whole = mapInto(mapping);
         if (System.getProperty("os.name").equals("Linux")) {
           Madvise.random(whole);
         }
         mapped = whole;
       }
       return whole;
+    }
+
+    MemorySegment mapInto(Arena arena) throws IOException {
+      return channel.map(FileChannel.MapMode.READ_ONLY, 0, size, arena);
     }
 
     private static ByteBuffer slice(byte[] data, int from, int length) {

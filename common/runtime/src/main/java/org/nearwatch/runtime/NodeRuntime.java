@@ -43,10 +43,15 @@ public final class NodeRuntime implements AutoCloseable {
     this(security(keys), null, LevelMark.open(folder), new FolderDisk(folder), fatal);
   }
 
-  /** The same, with links to the nodes of a single server. */
+  /** The same, with links to the nodes of a single server, of which none may freeze the others. */
   public static NodeRuntime inServer(Path folder, FolderSockets sockets, Consumer<Throwable> fatal)
       throws IOException {
-    return new NodeRuntime(null, sockets, LevelMark.open(folder), new FolderDisk(folder), fatal);
+    return new NodeRuntime(
+        null,
+        sockets,
+        LevelMark.open(folder),
+        new FolderDisk(folder, /* readsThroughMaps= */ false),
+        fatal);
   }
 
   private NodeRuntime(

@@ -54,7 +54,7 @@ class FolderDiskTest {
       throws IOException {
     Path path = Files.write(folder.resolve("file"), new byte[] {1});
     DiskFile file =
-        new FolderDisk.ChannelFile(FileChannel.open(path, READ, WRITE)) {
+        new FolderDisk.ChannelFile(FileChannel.open(path, READ, WRITE), true) {
           @Override
           void force() throws IOException {
             if (failsOnce) {

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
@@ -81,6 +84,38 @@ class MappedReadTest {
           assertThat(reads(file, 100)).isTrue();
         }
       }
+    }
+  }
+
+  @Test
+  void aRefusedMappingIsNoDamageAndIsNotAskedForAgain(@TempDir Path folder) throws IOException {
+    byte[] content = new byte[1000];
+    Arrays.fill(content, (byte) 7);
+    int[] refusals = {0};
+    try (DiskFile file =
+        new FolderDisk.ChannelFile(
+            FileChannel.open(Files.write(folder.resolve("f"), content)), true) {
+          @Override
+          MemorySegment mapInto(Arena arena) throws IOException {
+            refusals[0]++;
+            throw new IOException("Map failed");
+          }
+        }) {
+      assertThat(reads(file, 100)).isTrue();
+      assertThat(reads(file, 500)).isTrue();
+      assertThat(refusals[0]).isOne();
+    }
+  }
+
+  @Test
+  void aDiskThatIsSharedByManyRolesWaitsOnNoMapping(@TempDir Path folder) throws IOException {
+    try (FolderDisk disk = new FolderDisk(folder, /* readsThroughMaps= */ false);
+        DiskFile file = disk.open("f")) {
+      Arrays.fill(read, (byte) 7);
+      file.append(read, 0, read.length);
+
+      assertThat(reads(file, 0)).isTrue();
+      assertThat(((FolderDisk.ChannelFile) file).mapped()).isNull();
     }
   }
 

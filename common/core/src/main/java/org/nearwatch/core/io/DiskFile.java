@@ -12,6 +12,9 @@ public interface DiskFile extends Closeable {
    */
   int HUGE_PAGE_BYTES = 2 << 20;
 
+  /** The least that a disk fails to read. */
+  int SECTOR_BYTES = 512;
+
   long size();
 
   /** Adds bytes at the end. If it fails, as on a full disk, the size stays as it was. */
@@ -19,6 +22,30 @@ public interface DiskFile extends Closeable {
 
   /** Reads exactly {@code length} bytes, or throws {@link java.io.EOFException}. */
   void read(long offset, byte[] into, int from, int length) throws IOException;
+
+  /**
+   * For bytes that have checksums. It gives zeros for each sector that cannot be read, so that
+   * those look like any other damage, and cost no more than themselves.
+   */
+  default byte[] readOrZeros(long offset, int length) {
+    byte[] data = new byte[length];
+    readWhatCanBe(offset, data, 0, length);
+    return data;
+  }
+
+  private void readWhatCanBe(long offset, byte[] into, int from, int length) {
+    try {
+      read(offset, into, from, length);
+    } catch (IOException e) {
+      long first = offset / SECTOR_BYTES;
+      long last = (offset + length - 1) / SECTOR_BYTES;
+      if (first < last) {
+        int head = (int) ((first + last + 1) / 2 * SECTOR_BYTES - offset);
+        readWhatCanBe(offset, into, from, head);
+        readWhatCanBe(offset + head, into, from + head, length - head);
+      }
+    }
+  }
 
   /**
    * A small read, with no system call, of a file that no longer changes. It says whether the bytes
