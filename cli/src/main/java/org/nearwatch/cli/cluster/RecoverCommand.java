@@ -12,6 +12,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.ClusterSpec;
+import org.nearwatch.core.cluster.Keys;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.io.Env;
@@ -115,7 +116,7 @@ public final class RecoverCommand implements Callable<Integer> {
           .getOut()
           .println(
               "Start it as usual. It goes on from the last entry that it can read, and positions"
-                  + " leap.");
+                  + " leap. This mends no file but entries-*.");
       return 0;
     }
     // The runtime takes the folder's lock, which a running node holds. It runs no logic here.
@@ -143,8 +144,9 @@ public final class RecoverCommand implements Callable<Integer> {
             .toList();
     var result = new CompletableFuture<LongSummaryStatistics>();
     LongSummaryStatistics lost;
-    try (var runtime =
-        new NodeRuntime(dir, NodeCommand.keys(keysDir, self), result::completeExceptionally)) {
+    // With nobody to ask, as in a single server, it opens no link.
+    Keys keys = peers.isEmpty() ? null : NodeCommand.keys(keysDir, self);
+    try (var runtime = new NodeRuntime(dir, keys, result::completeExceptionally)) {
       lost =
           runtime
               .start(

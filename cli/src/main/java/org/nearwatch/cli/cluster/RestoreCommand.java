@@ -247,12 +247,14 @@ public final class RestoreCommand implements Callable<Integer> {
               ClusterMark.ofBackup(
                   origin.cluster(), ClusterMark.Source.of(origin.end(), plan.shards())));
       if (node.role() == Role.LOG) {
-        copied.keySet().retainAll(Set.copyOf(manifest.logFiles()));
-        copied.remove(FeedBackup.Origin.FILE);
-        made =
-            Map.of(
-                FeedBackup.Origin.FILE,
-                plan.hasStore() ? FeedBackup.withPlan(logState, plan) : logState);
+        byte[] state = plan.hasStore() ? FeedBackup.withPlan(logState, plan) : logState;
+        if (single) {
+          state =
+              FeedBackup.withRetryWindow(
+                  state, cluster.settings().getInt(Setting.RETRY_WINDOW_POSITIONS));
+        }
+        copied.keySet().retainAll(Set.copyOf(FeedBackup.segmentsOf(state)));
+        made = Map.of(FeedBackup.Origin.FILE, state);
       } else if (plan.hasStore()) {
         List<Shard> held =
             plan.shards().stream().filter(shard -> shard.holder(node.name()) != null).toList();

@@ -58,6 +58,11 @@ final class CheckedWrites {
     return needsLevel2;
   }
 
+  /** Whether it has any write but a plan record. */
+  boolean goesBeyondPlan() {
+    return adds || ends;
+  }
+
   /** A plan always fits: dropping a dead matcher's copies is what lets the feed be trimmed. */
   boolean fit(DiskSpace space) {
     return !(adds && space.refusesPosts()) && !(ends && space.refusesUnsubscribes());

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeStatus;
@@ -94,7 +95,7 @@ final class EntryBatcher {
   private final DoubleSupplier strain;
   private final Rules rules;
   private final BooleanSupplier needsSealKey;
-  private final DiskSpace space;
+  private final Function<CheckedWrites, @Nullable String> refusals;
   private final LongSupplier feedEnd;
   private final LongSupplier forgotten;
   private final Shortfall shortfall;
@@ -128,7 +129,7 @@ final class EntryBatcher {
       Consensus consensus,
       Settings settings,
       BooleanSupplier needsSealKey,
-      DiskSpace space,
+      Function<CheckedWrites, @Nullable String> refusals,
       LongSupplier feedEnd,
       LongSupplier forgotten,
       DoubleSupplier strain,
@@ -144,7 +145,7 @@ final class EntryBatcher {
     length = new TickLength(settings.get(Setting.TICK_MILLIS), loop.nowMillis());
     rules = Rules.proposed(settings);
     this.needsSealKey = needsSealKey;
-    this.space = space;
+    this.refusals = refusals;
     pace = new LeaderPace(loop.nowMillis());
     nextId = loop.random().nextLong();
     proposedAtMillis = loop.nowMillis() - HEARTBEAT_MILLIS;
@@ -350,13 +351,13 @@ final class EntryBatcher {
       writers.replace(link, id);
       boolean fences = level.current() >= WriteProtocol.FENCE_LEVEL;
       var writes = new CheckedWrites(in, fences);
+      String refusal = refusals.apply(writes);
       if (!fences && writes.needsLevel2()) {
         // No entry may hold it until this node has applied the finalize that its writer has seen.
         link.send(new WireWriter().u8(Reply.BUSY.ordinal()).varint(id));
-      } else if (!writes.fit(space)) {
+      } else if (refusal != null) {
         refusedFull++;
-        link.send(
-            new WireWriter().u8(Reply.DISK_FULL.ordinal()).varint(id).string(space.refusal()));
+        link.send(new WireWriter().u8(Reply.DISK_FULL.ordinal()).varint(id).string(refusal));
       } else if (waitingBytes >= LogHeap.WAITING_BYTES) {
         refusedBusy++;
         link.send(new WireWriter().u8(Reply.BUSY.ordinal()).varint(id));

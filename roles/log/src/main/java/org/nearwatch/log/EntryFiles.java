@@ -7,6 +7,7 @@ import java.util.Locale;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.FileAge;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.DiskFile;
 import org.nearwatch.core.wire.Bytes;
@@ -23,20 +24,24 @@ import org.nearwatch.core.wire.WireWriter;
  *   frame          length:4, the body's checksum:4, a checksum of those and the frame's offset:4, body
  *   body           format, then a list of: term, index, entry
  *   synced-INDEX   empty; the entries through that one were synced
+ *   dropped-entries-INDEX  a file that an operator has given up, until it must be erased
  * </pre>
  */
 final class EntryFiles {
   /*
    * A frame is synced before the next is begun, and a file is never appended to after a restart or
    * a failure. So a power cut can tear only a file's last frame, which nobody has heard of. Reading
-   * steps over whatever is unsound. Damage to an entry that counts shows as a gap before the next,
-   * or before the mark. That is renamed after each sync, and is not synced itself: a power cut may
-   * set it back, but it is never ahead.
+   * steps over whatever is unsound or unreadable. Damage to an entry that counts shows as a gap
+   * before the next, or before the mark. That is renamed and synced after each frame, and before
+   * anybody hears of it. One sync for both would not tell a damaged frame from a torn one.
+   *
+   * A file counts only up to the first entry of the next. Anything beyond was never acknowledged.
    */
 
   static final String PREFIX = "entries-";
 
   private static final String MARK = "synced-";
+  private static final String DROPPED = "dropped-";
   private static final Format FORMAT = new Format("sole-entries", 1);
   private static final int HEAD_BYTES = 12;
 
@@ -90,6 +95,7 @@ final class EntryFiles {
       disk.rename(old, name(MARK, index));
     }
     mark = name(MARK, index);
+    disk.syncNames();
   }
 
   private List<Long> numbered(String prefix) throws IOException {
@@ -102,20 +108,37 @@ final class EntryFiles {
   /** The sound entries past an index. A crash may have left some unsynced, so it syncs them. */
   List<Kept> readAfter(long index) throws IOException {
     List<Kept> found = new ArrayList<>();
-    for (long start : starts()) {
-      try (DiskFile file = disk.open(name(start))) {
-        file.sync();
-      }
-      files.put(start, start - 1);
-      for (Kept each : entriesIn(disk.readAll(name(start)))) {
-        files.put(start, each.point().index());
-        if (each.point().index() > index) {
-          found.add(each);
+    List<Long> starts = starts();
+    for (int i = 0; i < starts.size(); i++) {
+      long start = starts.get(i);
+      long through = i + 1 < starts.size() ? starts.get(i + 1) - 1 : Long.MAX_VALUE;
+      files.put(start, through <= index ? through : start - 1);
+      for (Kept each : through <= index ? List.<Kept>of() : entriesIn(read(name(start)))) {
+        if (each.point().index() <= through) {
+          files.put(start, each.point().index());
+          if (each.point().index() > index) {
+            found.add(each);
+          }
         }
       }
     }
     disk.syncNames();
     return found;
+  }
+
+  private byte[] read(String name) throws IOException {
+    try (DiskFile file = disk.open(name)) {
+      file.sync();
+      return file.readOrZeros(0, Math.toIntExact(file.size()));
+    } catch (IOException e) {
+      throw new IOException(name + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** The file that should have this entry. */
+  String nameOfFileWith(long index) {
+    Long start = files.floorKey(index);
+    return name(start == null ? index : start);
   }
 
   private static List<Kept> entriesIn(byte[] file) {
@@ -207,17 +230,35 @@ final class EntryFiles {
     }
   }
 
-  /** Gives up all entries, and begins at this one. The replica must be durable up to it. */
-  void startOver(long next) throws IOException {
-    var _ = begin(next);
-    for (long start : starts()) {
-      if (start != next) {
-        disk.delete(name(start));
+  /**
+   * Gives up the entries from this one on, and begins again at it. The replica must be durable up
+   * to it. A file that may have any is kept under another name, since the damage may pass.
+   *
+   * @param reached the last entry that is known to have been written
+   */
+  void startOver(long next, long reached) throws IOException {
+    if (reached >= next) {
+      Long first = files.floorKey(next);
+      var dropped = files.tailMap(first == null ? next : first, true);
+      for (long start : dropped.keySet()) {
+        disk.rename(name(start), DROPPED + name(start));
       }
+      dropped.clear();
     }
-    files.keySet().retainAll(List.of(next));
     deleteMark();
-    disk.syncNames();
+    var _ = begin(next);
+  }
+
+  /** Makes the files that were given up so much older, and deletes them at an age. */
+  static void ageDropped(Disk disk, long millis, long mostMillis) throws IOException {
+    List<String> dropped =
+        disk.list().stream().filter(name -> name.startsWith(DROPPED + PREFIX)).toList();
+    if (!dropped.isEmpty() && FileAge.add(disk, DROPPED, millis) >= mostMillis) {
+      for (String name : dropped) {
+        disk.delete(name);
+      }
+      FileAge.forget(disk, DROPPED);
+    }
   }
 
   private void closeFile() throws IOException {

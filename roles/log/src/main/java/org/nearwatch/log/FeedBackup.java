@@ -95,6 +95,26 @@ public final class FeedBackup {
     return withState(old, state).encode();
   }
 
+  /**
+   * The same with no more retry keys than a window holds. A start loads all that the file lists,
+   * before its first entry can narrow the window.
+   */
+  public static byte[] withRetryWindow(byte[] file, int window) {
+    LogCheckpoint old = LogCheckpoint.decode(file);
+    FeedState state = old.readState(Settings.DEFAULTS, 0);
+    state.narrowRetryWindow(window);
+    List<Listed> keys = old.filesOf(LogCheckpoint.KEYS);
+    long begun = keys.stream().filter(each -> each.start() <= state.ordinal() - window).count();
+    List<Listed> files = new ArrayList<>(old.files());
+    files.removeAll(keys.subList(0, (int) Math.max(0, begun - 1)));
+    return withState(new LogCheckpoint(files, old.state()), state).encode();
+  }
+
+  /** The names of the files that go with such a file. */
+  public static List<String> segmentsOf(byte[] file) {
+    return LogCheckpoint.decode(file).files().stream().map(Listed::name).toList();
+  }
+
   private static LogCheckpoint withState(LogCheckpoint old, FeedState state) {
     WireWriter out = new WireWriter();
     state.write(out);

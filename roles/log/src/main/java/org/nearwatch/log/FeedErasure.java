@@ -94,7 +94,10 @@ final class FeedErasure {
       counting = true;
       env.loop()
           .offload(
-              () -> FormerSegments.age(env.disk(), millis),
+              () -> {
+                EntryFiles.ageDropped(env.disk(), millis, erasure.setAsideMillis());
+                return FormerSegments.age(env.disk(), millis);
+              },
               oldest -> {
                 sparesOverdue = oldest >= erasure.setAsideMillis();
                 counting = false;

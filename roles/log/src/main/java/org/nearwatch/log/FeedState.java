@@ -210,6 +210,12 @@ final class FeedState {
     trail = Terms.mix(trail ^ Bytes.checksum(out.array(), 0, out.size()));
   }
 
+  /** Has a backup's state remember no more than so many retry keys. */
+  void narrowRetryWindow(int window) {
+    rules = new Rules(rules.version(), Math.min(window, rules.retryWindow()));
+    keys.resize(rules.retryWindow());
+  }
+
   /** Applies the next entry, and returns its id. */
   long apply(LogPoint point, byte[] entry, Effects effects) {
     WireReader in = new WireReader(entry);

@@ -18,8 +18,6 @@ final class FrameSearch {
   /** As much as one call of the system reads. */
   private static final int SCAN_BYTES = 1 << 20;
 
-  private static final int SECTOR_BYTES = 512;
-
   /**
    * The frames that follow a position or an ordinal.
    *
@@ -108,8 +106,8 @@ final class FrameSearch {
     try (DiskFile file = disk.open(name)) {
       for (long at = from; at < file.size(); at += SCAN_BYTES) {
         byte[] data =
-            new byte[(int) Math.min(SCAN_BYTES + FrameSegment.HEADER_BYTES, file.size() - at)];
-        readWhatCanBe(file, at, data, 0, data.length);
+            file.readOrZeros(
+                at, (int) Math.min(SCAN_BYTES + FrameSegment.HEADER_BYTES, file.size() - at));
         for (int i = 0; i + FrameSegment.HEADER_BYTES < data.length; i++) {
           long start = FrameSegment.startAt(data, i);
           if (test.test(start)
@@ -122,16 +120,5 @@ final class FrameSearch {
       }
     }
     return -1;
-  }
-
-  private static void readWhatCanBe(DiskFile file, long offset, byte[] into, int from, int count) {
-    try {
-      file.read(offset + from, into, from, count);
-    } catch (IOException e) {
-      if (count > SECTOR_BYTES) {
-        readWhatCanBe(file, offset, into, from, count / 2);
-        readWhatCanBe(file, offset, into, from + count / 2, count - count / 2);
-      }
-    }
   }
 }

@@ -11,7 +11,7 @@ import org.nearwatch.log.FrameSearch.Wanted;
 
 /**
  * Asks the files of all log nodes for frames, one after another, and then their {@link
- * FormerSegments}.
+ * FormerSegments}. A log of one node has {@link SecondCopies} instead.
  */
 final class FrameSources {
   private interface Source {
@@ -32,7 +32,10 @@ final class FrameSources {
     this.state = state;
     links = peers.stream().map(peer -> new FetchLink(env, peer)).toList();
     links.forEach(link -> sources.add((wanted, given) -> askPeer(link, wanted, given)));
-    sources.add(ownFirst ? 0 : sources.size(), this::askOwnDisk);
+    sources.add(ownFirst ? 0 : sources.size(), (wanted, given) -> askOwnDisk("", wanted, given));
+    if (peers.isEmpty()) {
+      sources.add((wanted, given) -> askOwnDisk(SecondCopies.PREFIX, wanted, given));
+    }
     sources.add(this::askOwnSpares);
     links.forEach(link -> sources.add((wanted, given) -> askPeersSpares(link, wanted, given)));
   }
@@ -40,6 +43,18 @@ final class FrameSources {
   /** {@code given} gets some whole frames, or no bytes if nobody has the first. */
   void ask(Wanted wanted, Consumer<byte[]> given) {
     ask(0, wanted, given);
+  }
+
+  boolean hasPeers() {
+    return !links.isEmpty();
+  }
+
+  /** For an operator, when no source has given the frame at an offset. */
+  static String lack(String name, long offset, boolean hasPeers) {
+    return FrameSegment.DamagedException.describe(name, offset)
+        + (hasPeers
+            ? ", and no other log node has given that part"
+            : ", and there is no other copy of that part");
   }
 
   void close() {
@@ -68,10 +83,12 @@ final class FrameSources {
         () -> given.accept(new byte[0]));
   }
 
-  private void askOwnDisk(Wanted wanted, Consumer<byte[]> given) {
+  private void askOwnDisk(String prefix, Wanted wanted, Consumer<byte[]> given) {
     env.loop()
         .offload(
-            () -> FrameSearch.find(env.disk(), "", wanted), given, _ -> given.accept(new byte[0]));
+            () -> FrameSearch.find(env.disk(), prefix, wanted),
+            given,
+            _ -> given.accept(new byte[0]));
   }
 
   private void askPeersSpares(FetchLink link, Wanted wanted, Consumer<byte[]> given) {

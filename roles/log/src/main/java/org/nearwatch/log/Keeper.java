@@ -70,6 +70,7 @@ final class Keeper {
   private final Settings settings;
   private final LedgerMender mender;
   private final Owner owner;
+  private final boolean isSole;
   private final List<Waiter> waiters = new ArrayList<>();
   private final List<Runnable> resets = new ArrayList<>();
   private @Nullable Ledger ledger;
@@ -107,6 +108,7 @@ final class Keeper {
     this.settings = settings;
     mender = new LedgerMender(env, settings, peers);
     this.owner = owner;
+    isSole = peers.isEmpty();
     env.loop().execute(this::step);
     env.loop().every(STEP_MILLIS, this::step);
   }
@@ -331,7 +333,7 @@ final class Keeper {
     Disk disk = env.disk();
     replace(
         () -> {
-          if (!disk.list().contains(LogCheckpoint.FILE)) {
+          if (!LogCheckpoint.exists(disk)) {
             return Ledger.create(disk, settings, salt);
           }
           LogCheckpoint own = LogCheckpoint.readOwn(disk);
@@ -346,13 +348,17 @@ final class Keeper {
     worthSaving = false;
     env.loop()
         .offload(
-            open.checkpoint(0, 0, /* caughtUp= */ false),
+            open.checkpoint(0, 0, /* caughtUp= */ false, keepsTwice(open)),
             synced -> {
               busy = false;
               durable = synced.point();
               step();
             },
             _ -> busy = false);
+  }
+
+  private boolean keepsTwice(Ledger open) {
+    return isSole && open.state().plan().level() >= SecondCopies.LEVEL;
   }
 
   private void copy() {
@@ -460,7 +466,11 @@ final class Keeper {
     checkpointAtMillis = env.loop().nowMillis();
     env.loop()
         .offload(
-            open.checkpoint(owner.unneededPosition(open), owner.keepBytes(open), owner.isReady()),
+            open.checkpoint(
+                owner.unneededPosition(open),
+                owner.keepBytes(open),
+                owner.isReady(),
+                keepsTwice(open)),
             synced -> {
               busy = false;
               complained = false;

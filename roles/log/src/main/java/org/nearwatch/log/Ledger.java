@@ -152,7 +152,7 @@ final class Ledger {
       ledger.load(checkpoint, salt, known, borne);
       byte[] encoded = checkpoint.encode();
       // A node must open its own feed on a full disk, since only then can it trim it.
-      boolean kept = LogCheckpoint.isOwn(disk, encoded);
+      boolean kept = LogCheckpoint.isIn(disk, LogCheckpoint.FILE, encoded);
       if (!kept) {
         disk.writeAtomically(LogCheckpoint.FILE, encoded, encoded.length);
       }
@@ -281,6 +281,7 @@ final class Ledger {
         disk.delete(name);
       }
     }
+    SecondCopies.fit(disk, synced.checkpoint());
     disk.syncNames();
   }
 
@@ -373,11 +374,20 @@ final class Ledger {
   /** The present state. */
   LogCheckpoint describe() {
     state.write(scratch.clear());
-    return new LogCheckpoint(
-        segments().stream()
-            .map(each -> new LogCheckpoint.Listed(each.name(), each.length()))
-            .toList(),
-        scratch.toBytes());
+    return new LogCheckpoint(listed(segments().stream()), scratch.toBytes());
+  }
+
+  private static List<LogCheckpoint.Listed> listed(Stream<FrameSegment> segments) {
+    return segments.map(each -> new LogCheckpoint.Listed(each.name(), each.length())).toList();
+  }
+
+  /** The files that a start would need, with the newest of ticks, which may still grow. */
+  private List<LogCheckpoint.Listed> vital(long unneededPosition) {
+    return listed(
+        Stream.concat(
+            ticks.segments().stream()
+                .filter(each -> each.end() > unneededPosition || each.end() == ticks.end()),
+            keys.segments().stream()));
   }
 
   /**
@@ -389,6 +399,12 @@ final class Ledger {
    * @param caughtUp it has all that any spare could have
    */
   Loop.Work<Synced> checkpoint(long unneededPosition, long keepBytes, boolean caughtUp) {
+    return checkpoint(unneededPosition, keepBytes, caughtUp, /* twice= */ false);
+  }
+
+  /** The same, and perhaps with {@link SecondCopies}. */
+  Loop.Work<Synced> checkpoint(
+      long unneededPosition, long keepBytes, boolean caughtUp, boolean twice) {
     long forgotten = state.keys().oldest() - 1;
     List<FrameSegment> dropped = new ArrayList<>(keys.trim(forgotten, 0));
     dropped.addAll(ticks.trim(unneededPosition, keepBytes));
@@ -404,6 +420,8 @@ final class Ledger {
             .toList();
     LogCheckpoint checkpoint = describe();
     boolean whole = ticks.holes().isEmpty();
+    List<LogCheckpoint.Listed> vital = twice ? vital(unneededPosition) : List.of();
+    LogCheckpoint before = synced.checkpoint();
     Synced next = new Synced(state.applied(), state.position(), state.ordinal(), checkpoint);
     return () -> {
       byte[] encoded = checkpoint.encode();
@@ -417,8 +435,15 @@ final class Ledger {
           throw new FrameSegment.DamagedException(segment.name(), e);
         }
       }
+      if (twice) {
+        SecondCopies.keepOnly(disk, vital);
+        SecondCopies.extend(disk, before, vital);
+      }
       disk.syncNames();
       disk.writeAtomically(LogCheckpoint.FILE, encoded, encoded.length);
+      if (twice) {
+        disk.writeAtomically(SecondCopies.CHECKPOINT, encoded, encoded.length);
+      }
       deleteTrimmed(checkpoint);
       if (caughtUp && whole) {
         FormerSegments.dropAll(disk);
@@ -438,10 +463,12 @@ final class Ledger {
         ticks.trim(Math.min(unneededPosition, synced.position() - 1), keepBytes);
     String first =
         ticks.segments().isEmpty() ? LogCheckpoint.TICKS : ticks.segments().getFirst().name();
+    List<LogCheckpoint.Listed> vital = vital(unneededPosition);
     return () -> {
       for (FrameSegment segment : dropped) {
         segment.close();
       }
+      SecondCopies.keepOnly(disk, vital);
       Leftovers.deleteTicksBefore(disk, first);
       return this;
     };

@@ -70,7 +70,10 @@ final class LedgerMender {
   private void noteDamage(IOException cause) {
     trusted = List.of();
     if (obstacle == null) {
-      LOG.warn("{}; mending it from the other log nodes", cause.getMessage());
+      LOG.warn(
+          "{}; mending it from {}",
+          cause.getMessage(),
+          peers.isEmpty() ? "its second copy" : "the other log nodes");
       damages++;
     }
   }

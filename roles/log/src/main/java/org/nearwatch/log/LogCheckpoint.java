@@ -13,6 +13,7 @@ import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
+import org.slf4j.LoggerFactory;
 
 /**
  * A log node's state after one entry: the state machine's bytes, and which segments, at what
@@ -75,23 +76,44 @@ record LogCheckpoint(int version, List<Listed> files, byte[] state) {
     return out.i32(Bytes.checksum(out.array(), 0, out.size())).toBytes();
   }
 
-  /** The disk's checkpoint. Blocks. */
+  /** Whether the disk has one, sound or not. Blocks. */
+  static boolean exists(Disk disk) throws IOException {
+    List<String> names = disk.list();
+    return names.contains(FILE) || names.contains(SecondCopies.CHECKPOINT);
+  }
+
+  /** The disk's checkpoint, from its second copy if need be. Blocks. */
   static LogCheckpoint readOwn(Disk disk) throws Ledger.FlawedException {
     try {
-      List<String> names = disk.list();
-      if (!names.contains(FILE)) {
-        throw new NoSuchFileException(FILE, null, "it is missing");
+      return read(disk, FILE);
+    } catch (Ledger.FlawedException first) {
+      try {
+        LogCheckpoint second = read(disk, SecondCopies.CHECKPOINT);
+        LoggerFactory.getLogger(LogCheckpoint.class)
+            .warn("{}; going on from its second copy", first.getMessage());
+        return second;
+      } catch (Ledger.FlawedException _) {
+        throw first;
       }
-      return Leftovers.unlist(decode(disk.readAll(FILE)), names);
-    } catch (IOException | MalformedException e) {
-      throw new Ledger.FlawedException(FILE + " is damaged: " + e.getMessage(), List.of());
     }
   }
 
-  /** Whether the disk's checkpoint is this one. Blocks. */
-  static boolean isOwn(Disk disk, byte[] encoded) {
+  private static LogCheckpoint read(Disk disk, String name) throws Ledger.FlawedException {
     try {
-      return Arrays.equals(readOwn(disk).encode(), encoded);
+      List<String> names = disk.list();
+      if (!names.contains(name)) {
+        throw new NoSuchFileException(name, null, "it is missing");
+      }
+      return Leftovers.unlist(decode(disk.readAll(name)), names);
+    } catch (IOException | MalformedException e) {
+      throw new Ledger.FlawedException(name + " is damaged: " + e.getMessage(), List.of());
+    }
+  }
+
+  /** Whether a file has this checkpoint. Blocks. */
+  static boolean isIn(Disk disk, String name, byte[] encoded) {
+    try {
+      return Arrays.equals(read(disk, name).encode(), encoded);
     } catch (Ledger.FlawedException e) {
       return false;
     }

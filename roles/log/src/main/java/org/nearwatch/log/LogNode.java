@@ -91,7 +91,7 @@ public final class LogNode implements Node {
     keeper = new Keeper(env, spec.settings(), peers, new Housekeeping());
     escrow = new Escrow(env, peers, keeper, new Members(), this::noteCommitted);
     stored = new StoredTicks(env.loop(), keeper, escrow);
-    holes = new HoleWatch(env, peers, keeper);
+    holes = new HoleWatch(env, peers, keeper, board);
     readers = new FeedServer(env, stored);
     plans = new PlanServer(env);
     consensus = factory.start(new State());
@@ -104,7 +104,7 @@ public final class LogNode implements Node {
             consensus,
             spec.settings(),
             this::needsSealKey,
-            space,
+            this::refusalOf,
             this::appliedPosition,
             this::forgottenPosition,
             new TickStrain(env.loop(), board)::get,
@@ -180,6 +180,13 @@ public final class LogNode implements Node {
             ledger.ticks().start(),
             ledger.state().position(),
             /* hasRoom= */ false);
+  }
+
+  /** Why the disk cannot take these writes, if it cannot. */
+  private @Nullable String refusalOf(CheckedWrites writes) {
+    return writes.goesBeyondPlan() && holes.impasse() != null
+        ? holes.impasse()
+        : writes.fit(space) ? null : space.refusal();
   }
 
   private void noteCommitted(LogPoint point) {
@@ -447,14 +454,15 @@ public final class LogNode implements Node {
     public void opened(Ledger ledger) {
       env.level().follow(ledger.state().plan().level());
       nameCluster(ledger.state());
+      holes.review(ledger);
       gatherer.restart();
     }
 
     @Override
     public void durable(LogPoint point) {
       LogPoint released = backlog.durable(point, env.loop().nowMillis());
-      // Another node may need the entries to settle a dispute.
-      if (released != null && !escrow.isDisputed()) {
+      // Another node may need the entries to settle a dispute. And they may have a hole's writes.
+      if (released != null && !escrow.isDisputed() && holes.impasse() == null) {
         consensus.release(released);
       }
     }

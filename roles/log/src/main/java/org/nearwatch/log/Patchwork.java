@@ -77,12 +77,10 @@ final class Patchwork {
     if (at < file.length()) {
       String remedy =
           file.name().startsWith(LogCheckpoint.KEYS)
-              ? "; if all are up, see `nearwatch recover --drop-damaged-keys`"
+              ? "; %ssee `nearwatch recover --drop-damaged-keys`"
+                  .formatted(sources.hasPeers() ? "if all are up, " : "")
               : "";
-      fail(
-          new IOException(
-              "%s is damaged at byte %d, and no other log node has given that part%s"
-                  .formatted(file.name(), at, remedy)));
+      fail(new IOException(FrameSources.lack(file.name(), at, sources.hasPeers()) + remedy));
     } else {
       env.loop().offload(() -> putInPlace(file), _ -> nextFile(), this::fail);
     }

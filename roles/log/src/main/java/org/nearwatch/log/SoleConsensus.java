@@ -30,6 +30,9 @@ public final class SoleConsensus implements Consensus {
   /** For a disk that refuses, and a replica that cannot apply. */
   private static final long RETRY_MILLIS = 20;
 
+  /** Five minutes of an idle log, which is reached only if nothing is released. */
+  private static final int MOST_UNWRITTEN = 4096;
+
   private static final String ORDER = "recovery-order";
 
   private final Disk disk;
@@ -62,21 +65,25 @@ public final class SoleConsensus implements Consensus {
     this.replica = replica;
     files = new EntryFiles(env.disk());
     loop.offload(
-        () -> new Found(files.starts(), env.disk().list().contains(LogCheckpoint.FILE)),
-        this::reach,
-        SoleConsensus::stop);
+        () -> new Found(files.starts(), env.disk().list()), this::reach, SoleConsensus::stop);
   }
 
-  private record Found(List<Long> starts, boolean hasCheckpoint) {}
+  private record Found(List<Long> starts, List<String> names) {}
 
   private static void stop(IOException cause) {
     throw new UncheckedIOException("cannot open the log: " + cause.getMessage(), cause);
   }
 
-  /** The replica begins afresh if it is damaged and no index is asked of it. */
+  /**
+   * A damaged replica begins afresh if no index is asked of it. Second copies are the surer way,
+   * since the empty entries that a checkpoint covers may never have been written.
+   */
   private void reach(Found found) {
     List<Long> starts = found.starts();
-    long needed = !starts.isEmpty() ? starts.getFirst() - 1 : found.hasCheckpoint() ? 0 : -1;
+    boolean mayBeginAfresh =
+        !found.names().contains(SecondCopies.CHECKPOINT)
+            && !(starts.isEmpty() && found.names().contains(LogCheckpoint.FILE));
+    long needed = Math.max(starts.isEmpty() ? -1 : starts.getFirst() - 1, mayBeginAfresh ? -1 : 0);
     replica.reach(
         needed,
         point -> loop.offload(() -> open(point, starts), this::replay, SoleConsensus::stop));
@@ -87,7 +94,8 @@ public final class SoleConsensus implements Consensus {
     disk.writeAtomically(ORDER, new byte[0], 0);
   }
 
-  private record Tail(List<Kept> entries, LogPoint end, boolean isOrdered) {}
+  /** {@code reached} is the last entry that is known to have been written. */
+  private record Tail(List<Kept> entries, LogPoint end, long reached, boolean isOrdered) {}
 
   private Tail open(LogPoint saved, List<Long> starts) throws IOException {
     List<Kept> entries = new ArrayList<>();
@@ -95,31 +103,30 @@ public final class SoleConsensus implements Consensus {
     long reached = Math.max(files.readMark(), starts.isEmpty() ? -1 : starts.getLast() - 1);
     for (Kept each : files.readAfter(saved.index())) {
       reached = Math.max(reached, each.point().index());
-      // A frame whose sync failed may be there beside its second try.
       if (each.point().index() == end.index() + 1) {
         entries.add(each);
         end = each.point();
       }
     }
     if (disk.list().contains(ORDER)) {
-      return new Tail(entries, end, /* isOrdered= */ true);
+      return new Tail(entries, end, reached, /* isOrdered= */ true);
     }
     boolean isNew = saved.equals(LogPoint.NONE) || saved.equals(Restoration.POINT);
     if (reached > end.index() || (starts.isEmpty() && !isNew)) {
       throw new IOException(
-          ("its files %s* are damaged or missing after entry %d, so acknowledged writes may be"
-                  + " lost, and there is no other copy. Go on without them by `nearwatch recover"
-                  + " --drop-damaged-entries`, or restore a backup")
-              .formatted(EntryFiles.PREFIX, end.index()));
+          ("its file %s is damaged, unreadable or missing at entry %d, so acknowledged writes may"
+               + " be lost, and there is no other copy. Go on without all from there by `nearwatch"
+               + " recover --drop-damaged-entries`, or restore a backup")
+              .formatted(files.nameOfFileWith(end.index() + 1), end.index() + 1));
     }
     var _ = files.begin(end.index() + 1);
-    return new Tail(entries, end, /* isOrdered= */ false);
+    return new Tail(entries, end, reached, /* isOrdered= */ false);
   }
 
   private void replay(Tail tail) {
     unapplied.addAll(tail.entries());
     last = tail.end();
-    afterReplay = tail.isOrdered() ? this::recover : this::lead;
+    afterReplay = tail.isOrdered() ? () -> recover(tail.reached()) : this::lead;
     advance();
   }
 
@@ -130,7 +137,7 @@ public final class SoleConsensus implements Consensus {
   }
 
   /** The order stays until the leap is durable, so a crash at any step only repeats them all. */
-  private void recover() {
+  private void recover(long reached) {
     replica.reach(
         last.index(),
         _ -> {
@@ -138,11 +145,12 @@ public final class SoleConsensus implements Consensus {
               new Kept(new LogPoint(last.term() + 1, last.index() + 1), replica.leapEntry());
           loop.offload(
               () -> {
-                files.startOver(leap.point().index());
+                files.startOver(leap.point().index(), reached);
                 files.append(List.of(leap));
                 disk.delete(ORDER);
                 disk.syncNames();
-                return new Tail(List.of(leap), leap.point(), /* isOrdered= */ false);
+                return new Tail(
+                    List.of(leap), leap.point(), leap.point().index(), /* isOrdered= */ false);
               },
               this::replay,
               SoleConsensus::stop);
@@ -205,7 +213,8 @@ public final class SoleConsensus implements Consensus {
     }
     if (droppedIndex < releasedIndex) {
       drop(releasedIndex);
-    } else if (!awaited.isEmpty() && !(isRetrying && refusal != null)) {
+    } else if ((!awaited.isEmpty() || unwritten.size() >= MOST_UNWRITTEN)
+        && !(isRetrying && refusal != null)) {
       append(List.copyOf(unwritten));
     }
   }

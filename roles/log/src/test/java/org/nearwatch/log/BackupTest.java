@@ -15,6 +15,7 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.testkit.SimDisk;
 import org.nearwatch.testkit.SimNode;
 import org.nearwatch.testkit.SimWorld;
 
@@ -150,6 +151,27 @@ class BackupTest {
     }
 
     assertThat(second.finish()).hasSameElementsAs(other.disk().list());
+  }
+
+  @Test
+  void aNarrowerWindowLoadsOnlyTheKeysThatItHolds() throws IOException {
+    var other = new SimWorld(2);
+    var wide = new SimLog(other, Settings.DEFAULTS.with(Setting.RETRY_WINDOW_POSITIONS, 2000));
+    wide.awaitReady();
+    for (int batch = 0; batch < 20; batch++) {
+      wide.append(posts(batch + " ", 100));
+    }
+    other.runFor(2000);
+    SimDisk disk = other.node(wide.addresses().getFirst()).disk().copy();
+    byte[] whole = disk.readAll(LogCheckpoint.FILE);
+
+    byte[] narrow = FeedBackup.withRetryWindow(whole, 500);
+
+    assertThat(FeedBackup.segmentsOf(narrow))
+        .hasSizeLessThan(FeedBackup.segmentsOf(whole).size() / 2);
+    FeedState state = Ledger.open(disk, Settings.DEFAULTS, 0, LogCheckpoint.decode(narrow)).state();
+    assertThat(state.rules().retryWindow()).isEqualTo(500);
+    assertThat(state.forgottenPosition()).isEqualTo(1500);
   }
 
   @Test

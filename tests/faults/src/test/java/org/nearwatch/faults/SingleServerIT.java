@@ -85,7 +85,7 @@ class SingleServerIT {
   }
 
   @Test
-  void damageToItsLastWritesStopsItUntilTheyAreGivenUp() throws Exception {
+  void damageToItsLastWritesAndRetryKeysStopsItUntilTheyAreGivenUp() throws Exception {
     Path dir = Programs.freshFolder("single-damaged");
     Path earlier = Programs.freshFolder("single-earlier").resolve("log-1");
     var ledger = new Ledger();
@@ -109,6 +109,16 @@ class SingleServerIT {
     assertThat(output).content().contains("--drop-damaged-entries");
     String order = "recover --cluster=description.json --name=log-1 --dir=log-1";
     run(nearwatch(List.of((order + " --drop-damaged-entries").split(" "))).directory(dir.toFile()));
+    run(
+        "sh",
+        "-c",
+        "for f in \"$0\"/*keys-*; do printf damage 1<>\"$f\"; done",
+        dir.resolve("log-1/files"));
+    assertThat(
+            run(
+                nearwatch(List.of((order + " --drop-damaged-keys").split(" ")))
+                    .directory(dir.toFile())))
+        .contains("has dropped the retry keys");
 
     try (var server = Cluster.single(dir, "")) {
       assertThat(server.answer("GET", "/v1/subscriptions/" + lost, "").statusCode()).isEqualTo(410);
