@@ -11,6 +11,8 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.nearwatch.bench.check.TrueHistory.Match;
+import org.nearwatch.bench.report.Report;
+import org.nearwatch.bench.report.Report.Calm;
 import org.nearwatch.bench.report.Report.ClusterSample;
 import org.nearwatch.bench.report.Report.Shown;
 import org.nearwatch.bench.report.Report.Stored;
@@ -32,15 +34,19 @@ final class ExpiryCheck {
   /** Times for which the samples vouch that the cluster was healthy. */
   private final List<Span> healthy = new ArrayList<>();
 
+  /** These leave no lost expiry excused by a stall, since they come after the whole run. */
+  private final List<Calm> calms;
+
   /** For a position, a time before which the feed cannot have reached it. */
   private final NavigableMap<Long, Integer> notBefore = new TreeMap<>(Map.of(0L, 0));
 
   private final Map<Long, String> overdue = new TreeMap<>();
   private final Set<Long> seenToLeave = new HashSet<>();
 
-  ExpiryCheck(AckLedger ledger, Departures departures, List<ClusterSample> samples) {
+  ExpiryCheck(AckLedger ledger, Departures departures, List<Report> reports) {
     this.departures = departures;
-    noteHealth(samples);
+    noteHealth(reports.getFirst().cluster());
+    calms = reports.stream().map(Report::calm).toList();
     int latest = 0;
     for (Stored run : ledger.runs()) {
       latest = Math.max(latest, run.dueMillis());
@@ -48,17 +54,15 @@ final class ExpiryCheck {
     }
   }
 
-  /**
-   * An answer vouches for no more than the promised time before it. So a longer gap, as when every
-   * gateway is frozen, says nothing. Nor does the time before the first answer or after the last.
-   */
+  /** Nothing vouches for the time before the first answer, or after the last. */
   private void noteHealth(List<ClusterSample> samples) {
     boolean wasHealthy = false;
     for (ClusterSample sample :
         samples.stream().sorted(Comparator.comparingInt(ClusterSample::millis)).toList()) {
       if (sample.healthy()) {
         boolean goesOn =
-            wasHealthy && sample.millis() - healthy.getLast().toMillis() <= PROMISED_MILLIS;
+            wasHealthy
+                && sample.millis() - healthy.getLast().toMillis() <= ClusterSample.VOUCHED_MILLIS;
         int from = goesOn ? healthy.removeLast().fromMillis() : sample.millis();
         healthy.add(new Span(from, sample.millis()));
       }
@@ -92,6 +96,9 @@ final class ExpiryCheck {
     if (departure.cause() != PostEvent.Cause.EXPIRY || departure.equals(PostEvent.NEVER)) {
       return false;
     }
+    if (calms.stream().anyMatch(calm -> outlasts(departure, calm))) {
+      return true;
+    }
     int heldMillis = notBefore.floorEntry(departure.position() - 1).getValue();
     return healthy.stream()
         .anyMatch(
@@ -99,6 +106,11 @@ final class ExpiryCheck {
                 Math.min(span.toMillis(), heldMillis)
                         - Math.max(span.fromMillis(), departure.dueMillis())
                     > PROMISED_MILLIS + departures.slackMillis());
+  }
+
+  private boolean outlasts(PostEvent expiry, Calm calm) {
+    return expiry.dueMillis() + departures.slackMillis() <= calm.fromMillis()
+        && expiry.position() > calm.position();
   }
 
   private static Stream<Shown> shown(TrueHistory truth, List<StreamView> watches) {

@@ -86,7 +86,7 @@ public final class Gate {
               resultCheck.check(truth, own);
               freshness.measure(truth, own);
             });
-    var expiries = new ExpiryCheck(ledger, departures, reports.getFirst().cluster());
+    var expiries = new ExpiryCheck(ledger, departures, reports);
     truths.forEach(t -> expiries.add(t, watches.getOrDefault(t.checked.number(), List.of())));
     expiries.judge(violations);
 

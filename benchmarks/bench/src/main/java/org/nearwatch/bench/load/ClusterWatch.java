@@ -17,10 +17,16 @@ final class ClusterWatch {
   /** Two to a window of balance. All nodes' figures each second would swell the report. */
   private static final int SECONDS_BETWEEN_NODE_SAMPLES = 5;
 
+  /** Nodes report no more often. */
+  private static final int ASKING_MILLIS = 500;
+
   private final Context context;
   private final BlockingClient client;
   private final Queue<ClusterSample> samples = new ConcurrentLinkedQueue<>();
   private volatile String worstProblem = "no answer";
+  private boolean wasHealthy;
+  private int healthySinceMillis;
+  private int answeredMillis;
 
   ClusterWatch(Context context, BlockingClient client) {
     this.context = context;
@@ -85,8 +91,29 @@ final class ClusterWatch {
         .toList();
   }
 
-  /** Asks the cluster now. */
-  boolean isHealthy() {
+  /**
+   * Asks the cluster, at most once in {@link #ASKING_MILLIS}, and tells for how long the answers to
+   * these calls have been healthy without a gap.
+   */
+  int askHealthyMillis() {
+    if (context.clock().millis() - answeredMillis >= ASKING_MILLIS) {
+      boolean isHealthy = isHealthy();
+      int now = context.clock().millis();
+      if (!isHealthy || !wasHealthy || now - answeredMillis > ClusterSample.VOUCHED_MILLIS) {
+        healthySinceMillis = now;
+      }
+      wasHealthy = isHealthy;
+      answeredMillis = now;
+    }
+    return answeredMillis - healthySinceMillis;
+  }
+
+  /** When that time began. */
+  int healthySinceMillis() {
+    return healthySinceMillis;
+  }
+
+  private boolean isHealthy() {
     try {
       return status(client, Duration.ZERO).path("healthy").asBoolean();
     } catch (IOException _) {

@@ -82,6 +82,17 @@ final class Rendezvous {
     return greatest;
   }
 
+  /** Stores a post that no subscription wants, and returns its position. */
+  long mark() throws IOException, InterruptedException {
+    String post =
+        """
+        {"id":"%1$s","lat":0,"lon":0,"keywords":["%1$s"]}\
+        """;
+    return call("/v1/posts", post.formatted(word(context.share().index()) + "mark"))
+        .path("position")
+        .asLong();
+  }
+
   /** A share's posts are all at one location, so they rank in the order of the stages. */
   private JsonNode announcement(int index, Stage stage) throws IOException, InterruptedException {
     return call("/v1/subscriptions/" + subscriptions.get(index), "")

@@ -22,6 +22,7 @@ import org.nearwatch.bench.http.TargetGateways;
 import org.nearwatch.bench.load.Rendezvous.Stage;
 import org.nearwatch.bench.report.Following;
 import org.nearwatch.bench.report.Report;
+import org.nearwatch.bench.report.Report.Calm;
 import org.nearwatch.bench.report.Report.FeedPiece;
 import org.nearwatch.bench.report.Report.Times;
 import org.nearwatch.bench.report.RunOptions;
@@ -197,7 +198,7 @@ public final class ShareRun {
     int caughtUpMillis = clock.millis();
     int runMillis = agreeOnBeginning();
     runTraffic(runMillis);
-    drain();
+    Calm calm = drain();
     int endMillis = clock.millis();
     Following following = followers.finish();
 
@@ -225,6 +226,7 @@ public final class ShareRun {
         following,
         feed,
         cluster.samples(),
+        calm,
         seen.refusals(),
         seen.violations,
         seen.firstResults,
@@ -263,18 +265,20 @@ public final class ShareRun {
   }
 
   /** Waits until all writes of all shares are acknowledged, and every stream has got past them. */
-  private void drain() throws InterruptedException {
+  private Calm drain() throws InterruptedException {
     watchers.open().forEach(ResumingStream::hurry);
     if (!await("draining", DRAIN_PATIENCE, () -> onDriver(writer::unacknowledged) == 0)) {
       seen.violations.add(
           Promise.COMPLETES,
           "%,d writes were never acknowledged".formatted(onDriver(writer::unacknowledged)));
     }
-    if (context.tidewell().lives().postsLeave()) {
-      awaitLastExpiries();
-    }
+    Calm calm = Calm.NONE;
     try {
-      long last = meet(Stage.WRITTEN, seen.highestPosition(), DRAIN_PATIENCE.multipliedBy(2));
+      if (context.tidewell().lives().postsLeave()) {
+        calm = awaitLastExpiries();
+      }
+      long highest = Math.max(seen.highestPosition(), calm.position());
+      long last = meet(Stage.WRITTEN, highest, DRAIN_PATIENCE.multipliedBy(2));
       watchers.open().forEach(ResumingStream::hurry);
       if (!await(
           "draining",
@@ -289,12 +293,18 @@ public final class ShareRun {
     }
     watchers.open().forEach(ResumingStream::close);
     await("closing", DRAIN_PATIENCE, () -> watchers.open().isEmpty());
+    return calm;
   }
 
   /** A cluster is not healthy while its expiries or its results are later than it promises. */
-  private void awaitLastExpiries() throws InterruptedException {
-    int dueMillis = clock.millis() + EXPIRY_MILLIS;
-    await("draining", DRAIN_PATIENCE, () -> clock.millis() >= dueMillis && cluster.isHealthy());
+  private Calm awaitLastExpiries() throws IOException, InterruptedException {
+    if (await("draining", DRAIN_PATIENCE, () -> cluster.askHealthyMillis() >= EXPIRY_MILLIS)) {
+      return new Calm(cluster.healthySinceMillis(), rendezvous.mark());
+    }
+    if (!context.options().faults) {
+      seen.violations.add(Promise.COMPLETES, "the cluster was not healthy after the last write");
+    }
+    return Calm.NONE;
   }
 
   private long meet(Stage stage, long value, Duration patience)

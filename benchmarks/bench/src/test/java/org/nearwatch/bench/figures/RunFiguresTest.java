@@ -98,6 +98,7 @@ class RunFiguresTest {
                 Following.NONE,
                 List.of(),
                 cluster,
+                Report.Calm.NONE,
                 List.of(),
                 new Violations(),
                 new Latencies(),
