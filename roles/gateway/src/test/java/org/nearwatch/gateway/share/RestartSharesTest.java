@@ -38,6 +38,39 @@ class RestartSharesTest {
     assertThat(subscribes.refused + posts.refused).isZero();
   }
 
+  /** Writes cost fifty times as much for 8 s, as in a cluster that has just started. */
+  @Test
+  @KnownBug(
+      value = "a cluster whose code is not compiled yet refuses modest writers",
+      failsWith = "[writes refused]")
+  void aColdSpellThatLeavesResultsUnderTenSecondsLateRefusesNobody() {
+    long refused = 0;
+    for (int log : new int[] {100, 600}) {
+      for (int way : new int[] {0, 1000}) {
+        refused += refusedInColdSpell(log, way);
+      }
+    }
+    assertThat(refused).as("writes refused").isZero();
+  }
+
+  private long refusedInColdSpell(int logMillis, int wayMillis) {
+    pipeline = new Pipeline(2);
+    Poster subscribes = modestly(pipeline.subscriber(0.2)).withoutKey();
+    Poster posts = pipeline.poster(300, 0.05).withoutKey().steadily(50);
+    pipeline.run(20);
+
+    pipeline.uptimeSeconds = 10;
+    pipeline.speed = 0.02;
+    pipeline.logMillis = logMillis;
+    pipeline.wayMillis = wayMillis;
+    pipeline.run(8);
+    pipeline.speed = 1;
+    pipeline.logMillis = 25;
+    pipeline.wayMillis = 0;
+    pipeline.run(20);
+    return subscribes.refused + posts.refused;
+  }
+
   /** They need 59% of the cold matcher. */
   @Test
   void norDoesItIfTheyHaveTokensOfTheirOwn() {

@@ -58,7 +58,9 @@ final class ServicePromises {
         truth.history.pending.isEmpty() && !truth.history.acks.isEmpty(),
         "writes went unacknowledged (how many, the last failure)",
         truth.history.pending.size(),
-        truth.history.failedWrites.stream().reduce("none", (_, last) -> last));
+        truth.history.failedWrites.stream()
+            .map(RunHistory.FailedWrite::why)
+            .reduce("none", (_, last) -> last));
     long last = truth.lastAcknowledged();
     Set<String> shown = new HashSet<>();
     truth
@@ -88,7 +90,7 @@ final class ServicePromises {
   }
 
   static void uninterrupted(Truth truth, Verdict verdict) {
-    truth.history.failedWrites.forEach(why -> verdict.expect(false, "a write failed", why));
+    truth.history.failedWrites.forEach(each -> verdict.expect(false, "a write failed", each.why()));
     truth.history.failedReads.forEach(why -> verdict.expect(false, "a read failed", why));
     for (RunHistory.Stream stream : truth.history.streams) {
       verdict.expect(!stream.broken(), "a stream broke, of subscriptions", stream.ids().size());

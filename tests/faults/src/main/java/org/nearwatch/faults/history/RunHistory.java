@@ -142,7 +142,10 @@ public final class RunHistory {
   public final Collection<Integer> conflicts = new ConcurrentLinkedQueue<>();
 
   /** Attempts to write that got 429, 503 or no answer. A fault may cause these. */
-  public final Collection<String> failedWrites = new ConcurrentLinkedQueue<>();
+  public final Collection<FailedWrite> failedWrites = new ConcurrentLinkedQueue<>();
+
+  /** One of those. Its status is 0 if it got no answer. */
+  public record FailedWrite(long sentNanos, int status, String why) {}
 
   /** Reads and streams that got 429, 503 or no answer. A fault may cause these too. */
   public final Collection<String> failedReads = new ConcurrentLinkedQueue<>();

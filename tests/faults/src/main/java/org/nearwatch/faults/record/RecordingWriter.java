@@ -13,6 +13,7 @@ import java.util.stream.Gatherers;
 import org.nearwatch.faults.history.ClientWrite;
 import org.nearwatch.faults.history.RunHistory;
 import org.nearwatch.faults.history.RunHistory.Ack;
+import org.nearwatch.faults.history.RunHistory.FailedWrite;
 
 /** Sends writes again and again, to any gateway, until each is acknowledged. */
 final class RecordingWriter {
@@ -40,11 +41,11 @@ final class RecordingWriter {
     List<Ack> acks = new ArrayList<>();
     List<ClientWrite> left = List.copyOf(writes);
     while (!left.isEmpty()) {
+      long triedNanos = System.nanoTime();
       try {
         left = attempt(left, sentNanos, acks);
       } catch (IOException e) {
-        history.failedWrites.add(e.toString());
-        history.doubtful.addAll(left);
+        noteFailure(new FailedWrite(triedNanos, 0, e.toString()), left);
       }
       if (!left.isEmpty()) {
         Thread.sleep(ThreadLocalRandom.current().nextInt(50, 500));
@@ -85,10 +86,11 @@ final class RecordingWriter {
 
   private List<ClientWrite> attempt(List<ClientWrite> writes, long sentNanos, List<Ack> acks)
       throws IOException, InterruptedException {
+    long triedNanos = System.nanoTime();
     HttpResponse<String> answer = send(writes);
     long atNanos = System.nanoTime();
     if (isRefusal(answer)) {
-      noteRefusal(answer.statusCode(), answer.body(), writes);
+      noteFailure(new FailedWrite(triedNanos, answer.statusCode(), answer.body()), writes);
       return writes;
     }
     List<JsonNode> lines = answer.body().lines().map(ApiJson::parse).toList();
@@ -101,6 +103,7 @@ final class RecordingWriter {
     for (int i = 0; i < lines.size(); i++) {
       JsonNode line = lines.get(i);
       ClientWrite write = writes.get(i);
+      int status = line.path("error").path("status").intValue();
       if (!line.has("error")) {
         boolean duplicate = line.path("duplicate").asBoolean();
         var ack =
@@ -119,8 +122,8 @@ final class RecordingWriter {
         history.acks.add(ack);
         history.pending.remove(write);
         newest.accumulateAndGet(ack.position(), Math::max);
-      } else if (isRefusal(line.path("error").path("status").intValue())) {
-        noteRefusal(line.path("error").path("status").intValue(), line.toString(), List.of(write));
+      } else if (isRefusal(status)) {
+        noteFailure(new FailedWrite(triedNanos, status, line.toString()), List.of(write));
         left.add(write);
       } else {
         history.surprises.add(write + " got " + line);
@@ -129,9 +132,9 @@ final class RecordingWriter {
     return left;
   }
 
-  private void noteRefusal(int status, String body, List<ClientWrite> writes) {
-    history.failedWrites.add(body);
-    if (status != 429) {
+  private void noteFailure(FailedWrite failure, List<ClientWrite> writes) {
+    history.failedWrites.add(failure);
+    if (failure.status() != 429) {
       history.doubtful.addAll(writes);
     }
   }

@@ -188,7 +188,10 @@ class PromisesTest {
         caught("a write never taken", SERVICE_RETURNS, history -> history.pending.add(other)),
         caught("a subscription never shown", SERVICE_RETURNS, history -> history.streams.clear()),
         caught("a 500", ANSWERS_ARE_AS_DOCUMENTED, history -> history.surprises.add("500")),
-        caught("a 503", SERVICE_IS_UNINTERRUPTED, history -> history.failedWrites.add("503")));
+        caught(
+            "a 503",
+            SERVICE_IS_UNINTERRUPTED,
+            history -> history.failedWrites.add(new RunHistory.FailedWrite(0, 503, "no leader"))));
   }
 
   @TestFactory
