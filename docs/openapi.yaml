@@ -1043,7 +1043,9 @@ components:
         area: { oneOf: [{ $ref: "#/components/schemas/Area" }, { type: "null" }] }
         all: { oneOf: [{ $ref: "#/components/schemas/All" }, { type: "null" }] }
         none: { oneOf: [{ $ref: "#/components/schemas/Keywords" }, { type: "null" }] }
-        language: { oneOf: [{ $ref: "#/components/schemas/Language" }, { type: "null" }] }
+        language:
+          description: A Language, or a tag that begins with one, such as de-DE or pt_BR.
+          type: [string, "null"]
         existing: { type: [boolean, "null"] }
         alert: { oneOf: [{ $ref: "#/components/schemas/Alerting" }, { type: "null" }] }
         paused: { type: [boolean, "null"] }

@@ -100,6 +100,7 @@ class ListingColumnsTest {
           'tags':'{\\'a b\\',c}'            | tags                | {'tags':['a b','c']}
           'tags':'red'                      | tags:list           | {'tags':['red']}
           'tags':'red, 38'                  | tags:list           | {'tags':['red',38]}
+          'tags':'red\\r\\n38\\n'             | tags:list           | {'tags':['red',38]}
           'tags':'2,5; 38'                  | tags:texts          | {'tags':['2,5','38']}
           'tags':'[new]'                    | tags:text           | {'tags':'[new]'}
           'used':'t'                        | used:boolean        | {'used':true}

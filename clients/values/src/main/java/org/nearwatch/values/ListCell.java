@@ -61,7 +61,8 @@ public final class ListCell {
 
   /**
    * The values of a cell that is known to hold a list. Plain text has {@code ;} or {@code |}
-   * between them, or else commas. Those that are not JSON's are typed as a table's cells are.
+   * between them, or else commas, and a line break parts them too. Those that are not JSON's are
+   * typed as a table's cells are.
    */
   static List<Cell> values(String name, Cell cell) {
     String text = Typed.trim(cell.text());
@@ -80,7 +81,8 @@ public final class ListCell {
     Stream<String> words =
         written != null
             ? written.stream().map(Cell::text)
-            : Stream.of(text.split(text.contains(";") || text.contains("|") ? "[;|]" : ",", -1));
+            : Stream.of(
+                text.split(text.contains(";") || text.contains("|") ? "[;|]|\\R" : ",|\\R", -1));
     return words.map(word -> new Cell(word, Cell.Type.TABLE)).toList();
   }
 

@@ -9,8 +9,8 @@ import java.util.regex.Pattern;
  * table has a pattern for how the stem ends, and then pairs such as {@code y/ies}.
  */
 final class Endings {
-  /** Shorter words are mostly not nouns, unless they are like "tv". */
-  private static final Pattern SINGULAR = Pattern.compile(".{3,}|[^aeiouy]{2}");
+  /** Other words of two letters are mostly no nouns, or models such as "GL" and "GLS". */
+  private static final Pattern SINGULAR = Pattern.compile(".{3,}|cd|dj|lp|pc|rv|tv|wc");
 
   private record Pair(Pattern stem, String singular, String plural) {}
 

@@ -1,6 +1,9 @@
 package org.nearwatch.words;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.util.Arrays;
+import java.util.Set;
 import org.nearwatch.core.record.Respelling;
 
 /**
@@ -30,6 +33,9 @@ final class LetterSlots {
   /** Alone after a number, these are units or a times sign. Any other letter is a model's. */
   private static final String UNITS = "ghklmvwx";
 
+  /** Those of mobile networks, which name far more phones than they weigh in grams. */
+  private static final Set<String> GENERATIONS = Set.of("3g", "3gs", "4g", "5g");
+
   /** The slots of the last word, with a space after each. */
   final Buffer out = new Buffer();
 
@@ -37,6 +43,9 @@ final class LetterSlots {
 
   /** Whether the cluster's format level lets a slot end in a {@link Respelling#HOLD}. */
   boolean mayHold;
+
+  /** Whether it also lets the number of one of the {@link #GENERATIONS} do so. */
+  boolean holdsGenerations;
 
   /** The word with ASCII digits, one of each set of look-alike letters, and no gap. */
   private final Buffer plain = new Buffer();
@@ -154,7 +163,7 @@ final class LetterSlots {
         out.add(plain.bytes[at]);
       }
     }
-    if (mayHold && isBeforeModelLetter()) {
+    if ((mayHold && isBeforeModelLetter()) || (holdsGenerations && isGeneration())) {
       out.add(Respelling.HOLD);
     }
     out.add(Respelling.OR);
@@ -170,6 +179,12 @@ final class LetterSlots {
       isModel = Words.isDigit(word[at]);
     }
     return isModel;
+  }
+
+  private boolean isGeneration() {
+    return end == number + 1
+        && plain.length - number <= "3gs".length()
+        && GENERATIONS.contains(new String(plain.bytes, number, plain.length - number, ISO_8859_1));
   }
 
   private void addGap(boolean isBarred) {

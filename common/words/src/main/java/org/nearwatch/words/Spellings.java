@@ -12,12 +12,17 @@ import org.nearwatch.core.record.Respelling;
  * that may be left out, and the {@link LetterSlots} of the words that read otherwise.
  */
 public final class Spellings {
+  /** The format level from which {@link Elisions} stay apart, and "3G" is a model. */
+  public static final int ELISION_LEVEL = 4;
+
   private final Buffer out = new Buffer();
   private final Buffer entries = new Buffer();
   private final LetterSlots slots = new LetterSlots();
 
   /** How many words have been passed since the last entry. */
   private int step;
+
+  private boolean partsElisions;
 
   /** True of "2,5kg" and "1,000", but not of a list such as "37,38,39". For occasional use. */
   public static boolean hasNumberWithComma(String text) {
@@ -30,6 +35,8 @@ public final class Spellings {
       return null;
     }
     slots.mayHold = level >= Respelling.HOLD_LEVEL;
+    slots.holdsGenerations = level >= ELISION_LEVEL;
+    partsElisions = level >= ELISION_LEVEL;
     out.length = 0;
     entries.length = 0;
     step = 0;
@@ -81,7 +88,10 @@ public final class Spellings {
         link = LetterSlots.Link.NONE;
         continue;
       }
-      joint++;
+      if (source.isElision(joint++) && partsElisions) {
+        link = LetterSlots.Link.NONE;
+        continue;
+      }
       boolean hasNumber =
           link == LetterSlots.Link.HYPHENS_FROM_NUMBER || (!isPlain && slots.hadNumber);
       link = hasNumber ? LetterSlots.Link.HYPHENS_FROM_NUMBER : LetterSlots.Link.HYPHEN;

@@ -51,6 +51,11 @@ public final class Words {
   /** By their indexes, the joints that are the space after the "x" of "2m x 4m". */
   private final BitSet timesSigns = new BitSet();
 
+  /** Those that are in {@link Elisions}, which only a post below some format level may close. */
+  private final BitSet elisions = new BitSet();
+
+  private boolean isKeyword;
+
   private @Nullable OtherReadings others;
 
   /** Whether the last field had a sign that is spelled out, or an "&" that may join initials. */
@@ -80,10 +85,12 @@ public final class Words {
     return unicode != null && unicode.dependedOnIcuState;
   }
 
-  /** Says whether an apostrophe may be left out of the fields that follow. */
+  /** Says that the fields that follow are keywords, and whether they may do without apostrophes. */
   void joinApostrophes(boolean joins) {
-    joinsApostrophes = joins;
-    others().fields.joinsApostrophes = joins;
+    for (Words each : List.of(this, others().fields)) {
+      each.isKeyword = true;
+      each.joinsApostrophes = joins;
+    }
   }
 
   /** Forgets all fields. */
@@ -94,6 +101,7 @@ public final class Words {
     length = 0;
     jointCount = 0;
     timesSigns.clear();
+    elisions.clear();
     if (others != null) {
       others.clear();
     }
@@ -210,6 +218,7 @@ public final class Words {
       }
       for (int i = 0; i < other.jointCount; i++) {
         timesSigns.set(jointCount, other.timesSigns.get(i));
+        elisions.set(jointCount, other.elisions.get(i));
         addJoint(length + other.joints[i]);
       }
       System.arraycopy(other.words, 0, words, length, other.length);
@@ -271,6 +280,10 @@ public final class Words {
     return timesSigns.get(joint);
   }
 
+  boolean isElision(int joint) {
+    return elisions.get(joint);
+  }
+
   /** Valid until the next change. */
   Reading reading() {
     return new Reading(words, length, Arrays.copyOf(joints, jointCount));
@@ -312,14 +325,23 @@ public final class Words {
       System.arraycopy(text, at, words, length, end - at);
       length += end - at;
       if (end + 1 < limit && isJoint(text, at, end, limit)) {
-        timesSigns.set(
-            jointCount,
-            end == at + 1 && text[at] == 'x' && Sizes.isBetweenLengths(text, at, limit));
-        addJoint(length);
+        noteJoint(text, at, end, limit);
       }
       at = end;
     }
     return length > before;
+  }
+
+  private void noteJoint(byte[] text, int start, int end, int limit) {
+    boolean isElision =
+        isApostrophe(text[end]) && Elisions.is(text, start, runEnd(text, end + 1, limit));
+    if (!(isElision && isKeyword)) {
+      elisions.set(jointCount, isElision);
+      timesSigns.set(
+          jointCount,
+          end == start + 1 && text[start] == 'x' && Sizes.isBetweenLengths(text, start, limit));
+      addJoint(length);
+    }
   }
 
   /**

@@ -26,6 +26,11 @@ class LanguageTest {
           it | tavolo tavoli, bicicletta biciclette, motore motori, barca barche, armadio armadi
           nl | fiets fietsen, tafel tafels, stoel stoelen, kat katten, boot boten, huis huizen
           pt | carro carros, motor motores, colchão colchões, jornal jornais, homem homens
+          es | router routers, dvd dvds, monitor monitores, jersey jerseys, póster pósters
+          pt | freezer freezers, tv tvs, scanner scanners, dvd dvds
+          it | computer computers, tv tvs
+          nl | motor motoren, sensor sensoren, monnik monniken, pc pc's
+          de | Rad Rädern, Rad Raedern, Stuhl Stuehlen, Haus Häusern, Kind Kindern, Bus Bussen
           """)
   void aSingularAndItsPluralFindEachOther(String code, String pairs) {
     for (String pair : pairs.split(", ", -1)) {
@@ -43,7 +48,20 @@ class LanguageTest {
     "en, s21, s21s",
     "de, spiel, spieler",
     "de, feuer, feur",
-    "en, kueche, kuche"
+    "en, kueche, kuche",
+    "de, kanne, kann",
+    "de, wanne, wann",
+    "de, seite, seit",
+    "de, die kanne, die kann",
+    "en, doe, does",
+    "en, gls, gl",
+    "en, gl, gls",
+    "es, paras, para",
+    "fr, sons, son",
+    "it, sole, solo",
+    "nl, metten, met",
+    "nl, bot, boten",
+    "pt, comos, como"
   })
   void itFindsNoOtherWord(String code, String keyword, String other) {
     assertThat(spellings(code, keyword)).contains(keyword).doesNotContain(other);
@@ -62,6 +80,11 @@ class LanguageTest {
         .hasSizeLessThanOrEqualTo(Records.MAX_SPELLINGS)
         .contains("roten runde tisch lampen", "rote runden tische lampe")
         .doesNotContain("roten runden tische lampen");
+  }
+
+  @Test
+  void aPhraseTellsANounFromACommonWord() {
+    assertThat(spellings("en", "jerry cans")).contains("jerry can");
   }
 
   @Test

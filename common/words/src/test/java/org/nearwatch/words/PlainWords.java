@@ -167,7 +167,9 @@ final class PlainWords {
 
   /** A letter that ends a word and is no unit stays on a whole number. */
   private static String hold(String number, String rest) {
-    return number.matches("\\d+") && rest.matches("[a-z&&[^ghklmvwx]](?:[-~].*)?") ? "^" : "";
+    return (number + " " + rest).matches("(?:\\d+ [a-z&&[^ghklmvwx]]|[345] g|3 gs)(?:[-~].*)?")
+        ? "^"
+        : "";
   }
 
   /** After them come the {@code rest} of their word, or if there is none, the words after it. */

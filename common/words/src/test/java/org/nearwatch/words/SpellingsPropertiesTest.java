@@ -101,7 +101,8 @@ class SpellingsPropertiesTest {
       String run = String.join(" ", words.subList(from, to));
       assertThat(Stored.mentions(post, run)).isTrue();
       boolean cutsOffAModelsLetter =
-          to < words.size() && (run + " " + words.get(to)).matches(".*\\d [a-z&&[^ghklmvwx]]");
+          to < words.size()
+              && (run + " " + words.get(to)).matches(".*(\\d [a-z&&[^ghklmvwx]]|[345] gs?)");
       assertThat(Stored.mentions(held, run) || cutsOffAModelsLetter).as(run).isTrue();
     }
     List<String> readings = readings(asTyped);

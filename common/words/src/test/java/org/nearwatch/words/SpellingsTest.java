@@ -27,6 +27,12 @@ class SpellingsTest {
           levi's        | Levis 501
           mens bike     | Men's bike
           loreal        | L'Oréal
+          loreal        | l'oreal
+          d'une         | Près d’une gare
+          iphone 3g     | iPhone 3 G
+          iphone 3 gs   | iPhone3GS
+          gold 5 g      | Gold 5g
+          hefe 7        | Hefe 7g
           men's levi's t-shirt v-neck x-large | Men's Levi's Tshirt Vneck X-Large
           pixel         | Pixel8 in its box
           pixel 8       | Pixel8 in its box
@@ -143,6 +149,13 @@ class SpellingsTest {
           iphone 6    | iPhone 6s
           iphone 6    | iPhone6S, 32GB
           6           | Pixel 6a
+          iphone 3    | iPhone 3G
+          iphone 3    | iPhone3GS, 16GB
+          dune        | Près d'une gare
+          deux        | L’un d’eux
+          lame        | L'âme du quartier
+          l'âme       | Lame de scie
+          loro        | Compro l'oro
           galaxy s10  | Galaxy S 10e
           s10         | Galaxy-S10e
           mens bike   | Women's bike

@@ -12,7 +12,6 @@ import org.nearwatch.core.record.IndexTerms;
 import org.nearwatch.core.record.PostWords;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
-import org.nearwatch.core.record.Respelling;
 import org.nearwatch.core.record.SameLetters;
 
 /** The words that a gateway stores, and the comparison that a matcher makes of them. */
@@ -20,7 +19,7 @@ final class Stored {
   private Stored() {}
 
   static String post(String... fields) {
-    return postAt(Respelling.HOLD_LEVEL, fields);
+    return postAt(Spellings.ELISION_LEVEL, fields);
   }
 
   static String postAt(int level, String... fields) {

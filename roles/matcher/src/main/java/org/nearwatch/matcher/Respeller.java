@@ -18,8 +18,8 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Revision;
-import org.nearwatch.core.record.SpelledWords;
 import org.nearwatch.core.record.Speller;
+import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.engine.SubscriptionView;
 import org.nearwatch.feed.Edit;
 import org.nearwatch.feed.FeedWriter;
@@ -74,7 +74,9 @@ final class Respeller {
   void follow(Plan plan) {
     if (!plan.oldSpellings()) {
       cause = null;
-    } else if (cause == null || plan.losses().leaptTo() > cause.losses().leaptTo()) {
+    } else if (cause == null
+        || plan.level() > cause.level()
+        || plan.losses().leaptTo() > cause.losses().leaptTo()) {
       // A leap may have lost respells.
       cause = plan;
       doneGroups.clear();
@@ -171,30 +173,27 @@ final class Respeller {
 
   private List<byte[]> recordsFor(Copy copy, SubscriptionView view, byte[] record) {
     byte[] subscribe = Revision.searchOf(record);
-    // Only this release has searches with no k.
-    if (Records.k(subscribe, 0) == 0) {
-      return List.of();
+    try {
+      return SubscribeFacts.needsStore(subscribe, 0)
+          ? speller
+              .respell(subscribe)
+              .map(today -> Revision.respelling(view.version(), record, today))
+              .map(
+                  revision -> Edit.ofSearch(copy.position, /* leads= */ false, revision).toRecord())
+              .stream()
+              .toList()
+          : respells(copy, view, speller.runsOf(subscribe));
+    } catch (IOException e) {
+      throw new IllegalStateException(
+          "no gateway made the subscribe at position " + view.version(), e);
     }
-    List<byte[]> today = runsOf(view.version(), subscribe);
-    if (view.hasSpares()) {
-      return SpelledWords.grown(subscribe, today)
-          .map(grown -> Revision.respelling(view.version(), record, grown))
-          .map(revision -> Edit.ofSearch(copy.position, /* leads= */ false, revision).toRecord())
-          .stream()
-          .toList();
-    }
+  }
+
+  private static List<byte[]> respells(Copy copy, SubscriptionView view, List<byte[]> today) {
     return IntStream.range(0, today.size())
         .mapToObj(run -> Records.respell(view.key(), run, today.get(run)))
         .filter(copy.engine()::gainsBy)
         .toList();
-  }
-
-  private List<byte[]> runsOf(long position, byte[] subscribe) {
-    try {
-      return speller.runsOf(subscribe);
-    } catch (IOException e) {
-      throw new IllegalStateException("no gateway made the subscribe at position " + position, e);
-    }
   }
 
   void report(NodeStatus.Builder status) {

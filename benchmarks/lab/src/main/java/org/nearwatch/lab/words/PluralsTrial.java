@@ -68,7 +68,7 @@ public final class PluralsTrial implements Callable<Integer> {
             100 * lemmasOfNoun.keySet().stream().mapToDouble(this::falseShare).average().orElse(0),
             1
                 + lemmasOfNoun.keySet().stream()
-                    .mapToInt(noun -> language.otherForms(noun).size())
+                    .mapToInt(noun -> otherForms(noun).size())
                     .average()
                     .orElse(0))
         .flush();
@@ -102,7 +102,12 @@ public final class PluralsTrial implements Callable<Integer> {
   }
 
   private boolean finds(String keyword, String word) {
-    return language.otherForms(keyword).contains(word);
+    return otherForms(keyword).contains(word);
+  }
+
+  private List<String> otherForms(String word) {
+    byte[] forms = SearchSpellings.of(List.of(List.of(word)), language).getFirst();
+    return new String(forms, UTF_8).lines().skip(1).toList();
   }
 
   /**
@@ -113,7 +118,7 @@ public final class PluralsTrial implements Callable<Integer> {
     Set<String> right = lemmasOfNoun.getOrDefault(noun, Set.of());
     int found = usesOf(noun).values().stream().mapToInt(count -> count).sum();
     int wrong = 0;
-    for (String form : language.otherForms(noun)) {
+    for (String form : otherForms(noun)) {
       for (var use : usesOf(form).entrySet()) {
         found += use.getValue();
         wrong += right.contains(use.getKey()) || use.getKey().equals(noun) ? 0 : use.getValue();

@@ -16,7 +16,7 @@ public final class OldSpellings {
    * The format levels of the releases that changed how keywords or posts are spelled. Never take
    * one out, since the log replays a finalize by these.
    */
-  private static final List<Integer> LEVELS = List.of(3);
+  private static final List<Integer> LEVELS = List.of(3, 4);
 
   private OldSpellings() {}
 

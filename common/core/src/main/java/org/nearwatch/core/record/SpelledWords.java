@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /**
  * A subscription's words, as <em>runs</em> of spellings that can grow. The first run spells its
@@ -43,19 +42,34 @@ public final class SpelledWords {
   /** A subscribe with the spellings of these runs too, if it lacks any. */
   public static Optional<byte[]> grown(byte[] subscribe, List<byte[]> runs) {
     SpelledWords words = of(subscribe);
-    boolean gained = false;
-    for (int run = 0; run < runs.size(); run++) {
-      gained |= words.add(run, runs.get(run));
-    }
-    return gained ? Optional.of(SubscribeFacts.withWords(subscribe, words)) : Optional.empty();
+    return words.addAll(runs)
+        ? Optional.of(SubscribeFacts.withWords(subscribe, words))
+        : Optional.empty();
   }
 
-  /** Whether a subscribe has every spelling of these runs. */
-  public static boolean hasAll(byte[] subscribe, List<byte[]> runs) {
-    List<List<String>> held = of(subscribe).runs;
-    return IntStream.range(0, runs.size())
-        .allMatch(
-            run -> runs.get(run).length == 0 || held.get(run).containsAll(fields(runs.get(run))));
+  /**
+   * The same, but it also loses the spellings that these runs lack. A run that has none stays as it
+   * is, since that has the {@link ImpliedKeywords} or nothing.
+   */
+  public static Optional<byte[]> replaced(byte[] subscribe, List<byte[]> runs) {
+    SpelledWords words = of(subscribe);
+    boolean lost = false;
+    for (int run = 0; run < runs.size(); run++) {
+      List<String> today = fields(runs.get(run));
+      List<String> held = words.runs.get(run);
+      lost |= runs.get(run).length > 0 && held.retainAll(today);
+    }
+    return words.addAll(runs) || lost
+        ? Optional.of(SubscribeFacts.withWords(subscribe, words))
+        : Optional.empty();
+  }
+
+  private boolean addAll(List<byte[]> spellings) {
+    boolean gained = false;
+    for (int run = 0; run < spellings.size(); run++) {
+      gained |= add(run, spellings.get(run));
+    }
+    return gained;
   }
 
   /** Adds the spellings that a run lacks, as far as they fit, and says whether there were any. */

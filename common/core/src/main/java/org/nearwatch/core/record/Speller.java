@@ -2,6 +2,7 @@ package org.nearwatch.core.record;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 
 /** Splits the keywords of a stored subscribe again, by this release's rules. */
 public interface Speller {
@@ -10,4 +11,11 @@ public interface Speller {
 
   /** Today's spellings, as fields, for each run of its {@link SpelledWords}. */
   List<byte[]> runsOf(byte[] subscribe) throws IOException;
+
+  /**
+   * The whole subscribe by today's rules, if that differs. Only a {@link Revision} can bring it.
+   */
+  default Optional<byte[]> respell(byte[] subscribe) throws IOException {
+    return SpelledWords.grown(subscribe, runsOf(subscribe));
+  }
 }

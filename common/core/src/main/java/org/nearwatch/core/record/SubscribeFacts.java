@@ -106,6 +106,16 @@ public record SubscribeFacts(
         body);
   }
 
+  /** A subscribe with another filter. */
+  public static byte[] withWhere(byte[] subscribe, byte[] where) {
+    SubscribeFacts old = of(subscribe, 0);
+    return with(
+        subscribe,
+        wordsOf(subscribe),
+        new SubscribeFacts(
+            old.spares, old.existing, old.cap, old.keywords, old.all, old.owner, where, old.tags));
+  }
+
   private static byte[] wordsOf(byte[] subscribe) {
     return Arrays.copyOfRange(
         subscribe, Records.wordsFrom(subscribe, 0), Records.wordsTo(subscribe, 0));
@@ -126,6 +136,14 @@ public record SubscribeFacts(
   private static byte[] with(
       byte[] subscribe, byte[] words, int keywords, int[] all, int spares, Tags tags) {
     SubscribeFacts old = of(subscribe, 0);
+    return with(
+        subscribe,
+        words,
+        new SubscribeFacts(
+            spares, old.existing, old.cap, keywords, all, old.owner, old.where, tags));
+  }
+
+  private static byte[] with(byte[] subscribe, byte[] words, SubscribeFacts facts) {
     SubscriptionKey key = Records.key(subscribe, 0, 0);
     int k = Records.k(subscribe, 0);
     byte[] spared =
@@ -134,8 +152,7 @@ public record SubscribeFacts(
             key.lonE7(),
             k,
             words,
-            new SubscribeFacts(
-                spares, old.existing, old.cap, keywords, all, old.owner, old.where, tags),
+            facts,
             Arrays.copyOfRange(subscribe, Records.bodyFrom(subscribe, 0), subscribe.length));
     Records.stamp(spared, 0, key.anchor(), key.lane(), Records.group(subscribe, 0));
     return spared;

@@ -1,6 +1,7 @@
 package org.nearwatch.core.record;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
@@ -41,6 +42,13 @@ final class ValueSet {
   /** The offset of one of its values. */
   static int value(byte[] data, int set, int index) {
     return set + Bytes.getInt(data, set + Short.BYTES + Integer.BYTES * index);
+  }
+
+  /** Whether they are all the same, as 1 and 1.0 are. */
+  static boolean hasOneValue(byte[] data, int set) {
+    int first = value(data, set, 0);
+    return IntStream.range(1, size(data, set))
+        .allMatch(i -> Value.same(data, first, Value.end(data, first), data, value(data, set, i)));
   }
 
   static boolean has(byte[] data, int set, byte[] other, int otherAt) {

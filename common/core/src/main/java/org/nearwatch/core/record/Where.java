@@ -48,9 +48,37 @@ public final class Where {
     return this;
   }
 
-  /** Requires the attribute to be a list that has each of these values. */
+  /**
+   * Requires the attribute to have each of these values. One that is no list counts as a list of
+   * one, so it can pass only if they are all the same, and then any of them will do.
+   */
   public Where allOf(String name, List<Value> values) {
-    return add(name, ALL_OF, ValueSet.of(values));
+    byte[] set = ValueSet.of(values);
+    return ValueSet.hasOneValue(set, 0)
+        ? anyOf(name, List.of(values.getFirst()))
+        : add(name, ALL_OF, set);
+  }
+
+  /** A filter as {@link #allOf} writes it today. In those of 0.6.0, one value needed a list. */
+  public static byte[] ofToday(byte[] filter) {
+    var today = new Where();
+    for (var in = new WireReader(filter); in.hasMore(); ) {
+      int at = in.offset();
+      int set = checkCondition(in) == ALL_OF ? formsBytes(filter, at) : -1;
+      if (set >= 0 && ValueSet.hasOneValue(filter, set)) {
+        int value = ValueSet.value(filter, set, 0);
+        today.out.raw(filter, at, Value.afterBytes(filter, at) - at).varint(1);
+        today.out.raw(filter, value, Value.end(filter, value) - value);
+      } else {
+        today.out.raw(filter, at, in.offset() - at);
+      }
+    }
+    return today.toBytes();
+  }
+
+  /** Where the set or the area of a condition begins. */
+  private static int formsBytes(byte[] filter, int condition) {
+    return Value.afterVarint(filter, Value.afterBytes(filter, condition) + 2);
   }
 
   /** Requires the attribute to be absent, or to have none of these values. */
@@ -246,7 +274,7 @@ public final class Where {
     for (var in = new WireReader(filter); in.hasMore(); ) {
       int at = in.offset();
       if (checkCondition(in) == AREA) {
-        return Area.bounds(filter, Value.afterVarint(filter, Value.afterBytes(filter, at) + 2));
+        return Area.bounds(filter, formsBytes(filter, at));
       }
     }
     return null;

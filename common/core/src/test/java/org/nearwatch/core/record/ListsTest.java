@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.nearwatch.core.record.PostFacts.Attribute;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
 
 /** Attributes that are lists, and the conditions that came with them. */
 class ListsTest {
@@ -36,7 +37,7 @@ class ListsTest {
       }
       byte[] post = post(attributes);
       Where where = new Where();
-      boolean expected = addCondition(where, has, isList);
+      boolean expected = addCondition(where, has);
       byte[] filter = where.anyOf("z", List.of(new Value("1.0"))).toBytes();
 
       Where.check(new WireReader(filter));
@@ -50,8 +51,27 @@ class ListsTest {
     assertThat(passed).isBetween(4000, 16_000);
   }
 
+  @Test
+  void anOlderAllOfOneValueIsWrittenAsTodays() {
+    List<Value> one = List.of(new Value("1"), new Value("1.0"));
+    List<Value> two = List.of(new Value("1"), new Value("2"));
+    WireWriter old = new WireWriter();
+    old.string("a").varint(0).u8(Where.ALL_OF).bytes(ValueSet.of(one));
+    old.string("b").varint(0).u8(Where.ALL_OF).bytes(ValueSet.of(two));
+    byte[] post =
+        post(List.of(new Attribute("a", one.getLast()), new Attribute("b", Value.listOf(two))));
+
+    byte[] today = Where.ofToday(old.toBytes());
+
+    assertThat(Where.passes(old.array(), 0, old.size(), post, 0)).isFalse();
+    assertThat(Where.passes(today, 0, today.length, post, 0)).isTrue();
+    assertThat(today)
+        .endsWith(new Where().allOf("b", two).toBytes())
+        .isEqualTo(Where.ofToday(today));
+  }
+
   /** Gives whether an attribute with these elements meets it. */
-  private boolean addCondition(Where where, List<Value> has, boolean isList) {
+  private boolean addCondition(Where where, List<Value> has) {
     List<Value> wanted = values(random.nextInt(1, random.nextBoolean() ? 4 : 60));
     long met =
         wanted.stream().filter(one -> has.stream().anyMatch(each -> isSame(one, each))).count();
@@ -62,7 +82,7 @@ class ListsTest {
       }
       case 1 -> {
         where.allOf("a", wanted);
-        yield isList && met == wanted.size();
+        yield met == wanted.size();
       }
       case 2 -> {
         where.noneOf("a", wanted);

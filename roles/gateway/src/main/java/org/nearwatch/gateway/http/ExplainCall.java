@@ -7,13 +7,14 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.geo.Sphere;
-import org.nearwatch.core.record.Mismatches;
+import org.nearwatch.core.record.AskedSearch;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.delivery.ReadOutcome;
 import org.nearwatch.delivery.SharedPost;
 import org.nearwatch.gateway.GatewayNode;
 import org.nearwatch.gateway.Problem;
 import org.nearwatch.gateway.json.JsonOut;
+import org.nearwatch.gateway.json.SearchBody;
 import org.nearwatch.gateway.json.WriteParser;
 import org.nearwatch.storage.Stored;
 
@@ -49,7 +50,6 @@ final class ExplainCall {
   }
 
   private void read(@Nullable Stored before, int triesLeft) {
-
     node.read(
         key,
         GatewayNode.NEWEST,
@@ -76,12 +76,12 @@ final class ExplainCall {
   }
 
   private byte[] render(ReadOutcome.Found found, Stored post) {
-    List<String> failed = Mismatches.of(key, found.subscribe(), post.position(), post.record());
+    AskedSearch search = SearchBody.asked(key.position(), found.subscribe());
+    List<String> failed = search.failedBy(post.position(), post.record());
     JsonOut out = new JsonOut().raw("{\"id\":\"").raw(id).raw("\",\"position\":");
     out.number(found.position()).raw(",\"matches\":" + failed.isEmpty() + ",\"failed\":[");
     out.raw(failed.stream().map(name -> '"' + name + '"').collect(joining(",")).getBytes(UTF_8));
-    out.raw("],\"distance_m\":")
-        .tenths(Sphere.meters(Mismatches.rank(found.subscribe(), post.record())));
+    out.raw("],\"distance_m\":").tenths(Sphere.meters(search.rank(post.record())));
     if (failed.isEmpty()) {
       int rank =
           found.matches().stream().map(SharedPost::position).toList().indexOf(post.position());

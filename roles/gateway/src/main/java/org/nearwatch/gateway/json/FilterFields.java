@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.StringJoiner;
 import java.util.TreeMap;
@@ -169,14 +170,17 @@ final class FilterFields {
   }
 
   private static String language(ObjectReader value) throws IOException {
-    if (value.parser.currentToken() != JsonToken.VALUE_STRING
-        || Language.of(value.parser.getText()).isEmpty()) {
+    Optional<Language> language =
+        value.parser.currentToken() == JsonToken.VALUE_STRING
+            ? Language.of(value.parser.getText())
+            : Optional.empty();
+    if (language.isEmpty()) {
       throw value.broken(
           Stream.of(Language.values())
               .map(Language::code)
               .collect(Collectors.joining(", ", "one of ", "")));
     }
-    return quoted(value);
+    return '"' + language.get().code() + '"';
   }
 
   private String area(ObjectReader value) throws IOException {

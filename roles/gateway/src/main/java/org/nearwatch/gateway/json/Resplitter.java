@@ -7,18 +7,18 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SpelledWords;
 import org.nearwatch.core.record.Speller;
+import org.nearwatch.core.record.SubscribeFacts;
+import org.nearwatch.core.record.Where;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.words.KeywordSpellings;
-import org.nearwatch.words.Language;
 import org.nearwatch.words.SearchSpellings;
 import org.nearwatch.words.Spellings;
 import org.nearwatch.words.Words;
@@ -28,8 +28,6 @@ import org.nearwatch.words.Words;
  * confined to one thread.
  */
 public final class Resplitter implements Speller {
-  private static final Set<String> KEYWORD_LISTS = Set.of("keywords", "all", "none");
-
   private final Words words = new Words();
   private final Words keywordWords = new Words();
   private final Spellings spellings = new Spellings();
@@ -73,45 +71,27 @@ public final class Resplitter implements Speller {
   /** A keyword that would be refused today adds nothing to its run. */
   @Override
   public List<byte[]> runsOf(byte[] subscribe) throws IOException {
-    var body = new RecordBody(subscribe, 0, subscribe.length);
-    body.keywords.appendTo(strings.clear().raw("{\"keywords\":["));
-    body.data.appendTo(strings.raw(body.data.isEmpty() ? "]" : "],")).raw('}');
-    Map<String, List<List<String>>> lists = new HashMap<>();
-    Language language = null;
-    try (JsonParser parser = json.createParser(strings.toString())) {
-      parser.nextToken();
-      for (String field; (field = parser.nextFieldName()) != null; parser.skipChildren()) {
-        if (parser.nextToken() == JsonToken.START_ARRAY && KEYWORD_LISTS.contains(field)) {
-          lists.put(field, entries(parser));
-        } else if (field.equals("language")) {
-          language = Language.of(parser.getText()).orElse(null);
-        }
-      }
-    }
-    List<List<String>> runs = new ArrayList<>();
-    // With no keywords, the first of all stands in their place.
-    if (!body.keywords.isEmpty() || lists.getOrDefault("all", List.of()).isEmpty()) {
-      runs.add(joined(lists.getOrDefault("keywords", List.of())));
-    }
-    runs.addAll(lists.getOrDefault("all", List.of()));
-    runs.add(joined(lists.getOrDefault("none", List.of())));
-    return SearchSpellings.of(runs, language);
+    var body = new SearchBody(subscribe);
+    return SearchSpellings.of(body.runs(), body.language);
   }
 
-  /** Reads an array of keywords, and of lists of them. */
-  private static List<List<String>> entries(JsonParser parser) throws IOException {
-    List<List<String>> entries = new ArrayList<>();
-    while (parser.nextToken() != JsonToken.END_ARRAY) {
-      entries.add(
-          parser.currentToken() == JsonToken.START_ARRAY
-              ? joined(entries(parser))
-              : List.of(parser.getText()));
-    }
-    return entries;
-  }
-
-  private static List<String> joined(List<List<String>> entries) {
-    return entries.stream().flatMap(List::stream).toList();
+  /**
+   * A search with a language has just today's forms, since some of 0.6.0's were other words. Any
+   * other keeps its old spellings too, which older posts may need.
+   */
+  @Override
+  public Optional<byte[]> respell(byte[] subscribe) throws IOException {
+    var body = new SearchBody(subscribe);
+    List<byte[]> runs = SearchSpellings.of(body.runs(), body.language);
+    Optional<byte[]> spelled =
+        body.language == null
+            ? SpelledWords.grown(subscribe, runs)
+            : SpelledWords.replaced(subscribe, runs);
+    byte[] old = SubscribeFacts.of(subscribe, 0).where();
+    byte[] where = Where.ofToday(old);
+    return Arrays.equals(old, where)
+        ? spelled
+        : Optional.of(SubscribeFacts.withWhere(spelled.orElse(subscribe), where));
   }
 
   /** Takes up a post, which needs no more of its words than its body uses. */

@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Revision;
-import org.nearwatch.core.record.SpelledWords;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.wire.WireWriter;
@@ -395,24 +394,11 @@ public final class WriteParser {
 
   /** It gets its language's forms just as it would if it were respelled. */
   private byte[] inflected(byte[] subscribe) {
-    List<byte[]> runs;
     try {
-      runs = resplitter.runsOf(subscribe);
+      return resplitter.respell(subscribe).orElse(subscribe);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    byte[] grown = SpelledWords.grown(subscribe, runs).orElse(subscribe);
-    if (!SpelledWords.hasAll(grown, runs)) {
-      throw Problem.invalid(
-          "keywords, all and none",
-          "at most "
-              + Records.MAX_SPELLINGS
-              + " forms in a list with a language, and "
-              + Records.MAX_TERMS
-              + " together (use fewer words)",
-          "more");
-    }
-    return grown;
   }
 
   private void checkSearch() {

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.geo.Sphere;
+import org.nearwatch.core.record.AskedSearch;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
@@ -364,13 +365,69 @@ class OptionalFieldsTest {
     assertThat(SpelledWords.grown(search, new Resplitter().runsOf(search))).isEmpty();
   }
 
-  @Test
-  void aSearchWithNoRoomForItsFormsIsRefused() {
-    String fields = "\"k\":1,\"keywords\":[\"hi-fi-turm mini-disc-deck\"]";
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'hi-fi-turm mini-disc-deck'",
+        "'Kinder-E-Bike für Mädchen'",
+        "'Side-by-Side-Kühlschrank','Kühl-Gefrier-Kombination'",
+        "'Träger für E-Bikes','Anhänger für E-Bikes'"
+      })
+  void aSearchThatFitsWithoutALanguageFitsWithOne(String keywords) throws IOException {
+    String list = "[" + keywords.replace('\'', '"') + "]";
+    String fields = "\"k\":1,\"keywords\":%1$s,\"all\":[%1$s,%1$s],\"none\":%1$s".formatted(list);
+    AskedSearch plain = SearchBody.asked(1, search(fields).record());
 
-    assertThat(search(fields).record()).isNotEmpty();
-    assertThatThrownBy(() -> search(fields + ",\"language\":\"de\""))
-        .hasMessageContaining("at most 80 forms");
+    byte[] record = search(fields + ",\"language\":\"de\"").record();
+
+    AskedSearch german = SearchBody.asked(1, record);
+    assertThat(german.keywords())
+        .containsAll(plain.keywords())
+        .hasSizeGreaterThan(2 * plain.keywords().size());
+    assertThat(german.none()).containsAll(plain.none()).hasSizeGreaterThan(2 * plain.none().size());
+    assertThat(new Resplitter().respell(record)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"de-DE", "de_AT", "DE", "de-Latn-CH"})
+  void aLanguageMayBeGivenAsATag(String tag) {
+    String fields = "\"k\":1,\"keywords\":[\"tisch\"],\"language\":\"%s\"";
+
+    assertThat(search(fields.formatted(tag)).record())
+        .isEqualTo(search(fields.formatted("de")).record());
+  }
+
+  @Test
+  void aRespellTakesAwayTheFormsThatAreOtherWords() throws IOException {
+    byte[] today =
+        search("\"alert\":{},\"none\":[\"Wanne\"],\"within_m\":9,\"language\":\"de\"").record();
+    byte[] old =
+        SpelledWords.grown(today, List.of(new byte[0], "wann".getBytes(UTF_8))).orElseThrow();
+
+    assertThat(new Resplitter().respell(old).orElseThrow()).isEqualTo(today);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "area":{"bbox":[3,3,4,4]},"within_m":900000,"k":1,"keywords":["sofa"] | area since
+          "area":{"bbox":[3,3,4,4]},"k":1,"existing":true                       | area
+          "all":["leather","sofa"],"k":1,"existing":true                        | all
+          "all":["sofa"],"none":["cloth"],"alert":{},"existing":true            | none
+          "keywords":["bed"],"all":["sofa"],"within_m":9,"k":1,"existing":true  | keywords within_m
+          "where":{"tags":{"all":["lift","lift"]}},"alert":{},"existing":true   | ''
+          "where":{"tags":{"all":["lift","loft"]}},"alert":{},"existing":true   | where.tags
+          """)
+  void aPostFailsOnlyFieldsThatWereAsked(String fields, String failed) {
+    String post =
+        "{\"lat\":0,\"lon\":0,\"text\":\"cloth sofa\",\"attributes\":{\"tags\":\"lift\"}}";
+
+    AskedSearch search = SearchBody.asked(2, search(fields).record());
+
+    assertThat(String.join(" ", search.failedBy(1, parse(Op.POST, post).record())))
+        .isEqualTo(failed);
   }
 
   @Test
