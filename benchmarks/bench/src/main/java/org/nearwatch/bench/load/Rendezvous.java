@@ -87,10 +87,9 @@ final class Rendezvous {
     String post =
         """
         {"id":"%1$s","lat":0,"lon":0,"keywords":["%1$s"]}\
-        """;
-    return call("/v1/posts", post.formatted(word(context.share().index()) + "mark"))
-        .path("position")
-        .asLong();
+        """
+            .formatted(word(context.share().index()) + "mark");
+    return call("/v1/posts", post).path("position").asLong();
   }
 
   /** A share's posts are all at one location, so they rank in the order of the stages. */
