@@ -105,6 +105,9 @@ public final class Records {
   private static final int SUBSCRIBE_WORDS = 22;
   static final int UNSUBSCRIBE_LENGTH = 27;
 
+  /** From the latitude through the group, which follow the kind. */
+  static final int KEY_AND_GROUP_BYTES = K - LAT;
+
   private Records() {}
 
   public static byte[] post(int latE7, int lonE7, byte[] words, byte[] body) {
@@ -269,8 +272,12 @@ public final class Records {
 
   /** The group of a record that makes or names subscriptions. */
   public static int group(byte[] data, int at) {
-    boolean isOfMany = RecordKind.of(data, at).audience() == RecordKind.Audience.GROUP;
-    return Bytes.getInt(data, at + (isOfMany ? GROUP_OF_MANY : GROUP));
+    RecordKind kind = RecordKind.of(data, at);
+    return switch (kind.audience()) {
+      case SUBSCRIPTION -> Bytes.getInt(data, at + GROUP);
+      case GROUP -> Bytes.getInt(data, at + GROUP_OF_MANY);
+      case SEEKERS, NONE -> throw kind.outOfPlace();
+    };
   }
 
   /** Whether a record makes or names subscriptions, and so has a {@link #group}. */
@@ -300,11 +307,14 @@ public final class Records {
         Bytes.getU16(data, at + LANE));
   }
 
+  /** It throws for a record with no words of its own, such as a {@link Revision}. */
   public static int wordsFrom(byte[] data, int at) {
     if (isPostOrRemove(data, at)) {
       return at + (isLong(data, at) ? LONG_POST_WORDS : POST_WORDS);
+    } else if (RecordKind.SUBSCRIBE.isAt(data, at) || RecordKind.RESPELL.isAt(data, at)) {
+      return at + SUBSCRIBE_WORDS;
     }
-    return at + SUBSCRIBE_WORDS;
+    throw RecordKind.of(data, at).outOfPlace();
   }
 
   public static int wordsTo(byte[] data, int at) {

@@ -136,13 +136,33 @@ public final class BodyCheck implements FeedReader.Listener {
     }
   }
 
+  private static boolean isSame(byte[] body, byte[] record) {
+    return switch (RecordKind.of(body, 0)) {
+      case POST -> RecordKind.POST.isAt(record, 0) && isShownAlike(body, record);
+      case SUBSCRIBE -> RecordKind.SUBSCRIBE.isAt(record, 0) && isShownAlike(body, record);
+      case REVISE,
+          UNSUBSCRIBE,
+          RESPELL,
+          REMOVE,
+          WIDEN,
+          FILL,
+          SLEEP,
+          KEEP,
+          NOTE,
+          PLAN,
+          EDIT,
+          CLAIM,
+          REPOST ->
+          Arrays.equals(body, record);
+    };
+  }
+
   /**
    * Compares only what a user is shown. A router leaves out the words that the body does not use,
    * and a matcher those that make a post long.
    */
-  private static boolean isSame(byte[] body, byte[] record) {
-    return RecordKind.of(body, 0) == RecordKind.of(record, 0)
-        && Records.latE7(body, 0) == Records.latE7(record, 0)
+  private static boolean isShownAlike(byte[] body, byte[] record) {
+    return Records.latE7(body, 0) == Records.latE7(record, 0)
         && Records.lonE7(body, 0) == Records.lonE7(record, 0)
         && Arrays.equals(afterWords(body), afterWords(record))
         && (!Records.bodyUsesWords(record, 0, record.length)
