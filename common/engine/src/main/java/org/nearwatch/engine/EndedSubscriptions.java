@@ -16,7 +16,7 @@ import org.nearwatch.core.wire.WireWriter;
  * How subscriptions ended of which the plan would say otherwise, since it knows losses only by
  * area. There are none until a group is given up, and then only of subscriptions older than that.
  *
- * <p>It also knows the last few that expired, for their streams. No snapshot has those.
+ * <p>It also knows the last few that expired, for their streams.
  */
 public final class EndedSubscriptions {
   /** A subscription was unsubscribed at a position, or else given up there. */
@@ -103,6 +103,21 @@ public final class EndedSubscriptions {
     for (Fate fate : bySubscription.values()) {
       fate.key().write(out);
       out.varint(fate.position()).bool(fate.lost());
+    }
+  }
+
+  boolean knowsOfExpiries() {
+    return !expired.isEmpty();
+  }
+
+  /** Oldest first. */
+  void writeExpiries(WireWriter out) {
+    out.list(expired, (subscription, _) -> out.varint(subscription));
+  }
+
+  void readExpiries(WireReader in) {
+    for (int left = in.count(1); left > 0; left--) {
+      expired(in.varlong());
     }
   }
 

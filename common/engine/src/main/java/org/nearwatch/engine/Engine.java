@@ -25,6 +25,7 @@ import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.Roll;
 import org.nearwatch.core.record.StandIn;
 import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
@@ -697,8 +698,13 @@ public final class Engine {
    *
    * @return the {@link #referencedPositions}, which cost next to nothing on the way
    */
+  public long[] write(WireWriter out, int formatLevel) {
+    return new EngineSnapshot(store, lastPosition, ended).write(out, formatLevel);
+  }
+
+  /** The same at this release's newest format level. */
   public long[] write(WireWriter out) {
-    return new EngineSnapshot(store, lastPosition, ended).write(out);
+    return write(out, FormatLevel.ofThisRelease().newest());
   }
 
   /**

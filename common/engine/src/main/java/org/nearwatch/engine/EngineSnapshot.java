@@ -21,26 +21,31 @@ import org.nearwatch.core.wire.WireWriter;
  * filled: u8    that many {@link SnapshotEntries}, with {@link SnapshotExtras} round them
  * and then the {@link EndedSubscriptions}
  * from version 5: the {@link Versions}. The keys above have the present pins
+ * from version 6: the subscriptions that have just expired
  * </pre>
  *
  * @param lastPosition that of the last record applied
  */
 record EngineSnapshot(Store store, long lastPosition, EndedSubscriptions ended) {
+  private static final int EXPIRIES_LEVEL = 4;
+
   /**
    * Versions before 3 end before the fates, and those before 4 have no extras. Only an engine that
-   * has met revisions or sleep writes version 5.
+   * has met revisions or sleep writes version 5, and only one that has met expiries version 6.
    */
   private static final Format FORMAT =
-      new Format("engine snapshot", 4).raisedAt(Records.SEARCH_LEVEL);
+      new Format("engine snapshot", 4).raisedAt(Records.SEARCH_LEVEL).raisedAt(EXPIRIES_LEVEL);
 
   /** A key, k, no terms, no keywords and an empty result. */
   private static final int MIN_SUBSCRIPTION_BYTES = 15 + 1 + 1 + 2 + 1;
 
   /** Returns what {@link Engine#referencedPositions} would, from the same pass. */
-  long[] write(WireWriter out) {
-    boolean isFormer = store.subscriptions.suitFormerReleases();
-
-    FORMAT.at(isFormer ? FormatLevel.FIRST : Records.SEARCH_LEVEL).write(out).varint(lastPosition);
+  long[] write(WireWriter out, int formatLevel) {
+    int level =
+        formatLevel >= EXPIRIES_LEVEL && ended.knowsOfExpiries()
+            ? EXPIRIES_LEVEL
+            : store.subscriptions.suitFormerReleases() ? FormatLevel.FIRST : Records.SEARCH_LEVEL;
+    FORMAT.at(level).write(out).varint(lastPosition);
     Dictionary.write(out, store.index);
     out.varint(store.size());
     Arena arena = store.subscriptions.arena;
@@ -56,8 +61,11 @@ record EngineSnapshot(Store store, long lastPosition, EndedSubscriptions ended) 
           SnapshotExtras.writeTail(page, at, out);
         });
     ended.write(out);
-    if (!isFormer) {
+    if (level >= Records.SEARCH_LEVEL) {
       store.subscriptions.versions.write(out);
+    }
+    if (level >= EXPIRIES_LEVEL) {
+      ended.writeExpiries(out);
     }
     return count[0] == positions.length ? positions : Arrays.copyOf(positions, count[0]);
   }
@@ -94,6 +102,9 @@ record EngineSnapshot(Store store, long lastPosition, EndedSubscriptions ended) 
     if (version >= 5) {
       loader.subscriptions.versions.read(
           in, each -> loader.subscriptions.find(each) != Blocks.NONE);
+    }
+    if (version >= 6) {
+      ended.readExpiries(in);
     }
     return new EngineSnapshot(loader.finish(scan), lastPosition, ended);
   }

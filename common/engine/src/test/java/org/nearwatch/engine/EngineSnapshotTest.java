@@ -121,11 +121,39 @@ class EngineSnapshotTest {
   }
 
   @Test
+  void aCopyThatWasMovedOrRestartedKnowsWhichSubscriptionsExpired() {
+    Engine moved = Engine.read(new WireReader(snapshot(afterAnExpiryAndAnUnsubscribe())));
+
+    assertThat(moved.ended().hasJustExpired(1)).isTrue();
+    assertThat(moved.ended().hasJustExpired(2)).isFalse();
+  }
+
+  @Test
+  void untilAnUpgradeIsFinalizedItWritesWhatTheLastReleaseReads() {
+    WireWriter out = new WireWriter();
+    afterAnExpiryAndAnUnsubscribe().write(out, Records.SEARCH_LEVEL);
+
+    assertThat(out.toBytes()).startsWith(FORMAT.only(4).write(new WireWriter()).toBytes());
+  }
+
+  private static Engine afterAnExpiryAndAnUnsubscribe() {
+    byte[] subscribe = Records.subscribe(0, 0, 1, new byte[] {'a'}, new byte[0]);
+    var batch = new RecordBatch();
+    batch.add(1, subscribe);
+    batch.add(2, subscribe);
+    batch.add(3, Records.expiry(Records.key(subscribe, 0, 1)));
+    batch.add(4, Records.unsubscribe(Records.key(subscribe, 0, 2)));
+    var engine = new Engine();
+    engine.apply(batch);
+    return engine;
+  }
+
+  @Test
   void anUnknownVersionIsRefusedByName() {
-    byte[] future = new Format(FORMAT.name(), 6).write(new WireWriter()).toBytes();
+    byte[] future = new Format(FORMAT.name(), 7).write(new WireWriter()).toBytes();
     assertThatThrownBy(() -> Engine.read(new WireReader(future)))
         .isInstanceOf(Format.UnknownVersionException.class)
-        .hasMessageContaining("engine snapshot version 6");
+        .hasMessageContaining("engine snapshot version 7");
   }
 
   @Test

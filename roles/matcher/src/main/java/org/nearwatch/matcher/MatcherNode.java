@@ -128,6 +128,7 @@ public final class MatcherNode implements Node {
       matching.mender().countClaims(reconciler::claims);
       new Checkpointer(
           env.loop(),
+          env.level(),
           storage,
           copies,
           self,
@@ -137,7 +138,9 @@ public final class MatcherNode implements Node {
           matching.mender());
       lastCopies.watchHalves(reconciler::plan);
       new TransferServer(
-          env, storage, new Peers(self, copies, matching.mender(), reconciler, lastCopies));
+          env,
+          storage,
+          new Peers(self, copies, matching.mender(), reconciler, lastCopies, env.level()));
       respeller = new Respeller(env, logs, copies, storage.bodies(), speller);
       runs = new RunCheck(env, logs, storage, this::onFollowed);
       plans = new PlanFollower(env, cluster.logAddresses(), this::onPlan);

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.matcher.copy.Copies;
 import org.nearwatch.matcher.copy.Copy;
@@ -15,7 +16,12 @@ import org.nearwatch.matcher.transfer.TransferServer;
 
 /** What this matcher tells other matchers about its copies. */
 record Peers(
-    String self, Copies copies, BodyMender mender, Reconciler reconciler, LastCopies lastCopies)
+    String self,
+    Copies copies,
+    BodyMender mender,
+    Reconciler reconciler,
+    LastCopies lastCopies,
+    FormatLevel level)
     implements TransferServer.Source {
 
   @Override
@@ -29,7 +35,7 @@ record Peers(
     Copy copy =
         whole != null && whole.isRunning() && whole.offered ? whole : copies.halfFrom(group);
     return copy != null && copy.position >= leastPosition && !copy.tooLargeToSave
-        ? copy.snapshot(new WireWriter(Math.toIntExact(copy.engine().bytes())))
+        ? copy.snapshot(new WireWriter(Math.toIntExact(copy.engine().bytes())), level)
         : null;
   }
 

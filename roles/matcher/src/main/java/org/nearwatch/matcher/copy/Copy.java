@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.matcher.disk.CopySnapshot;
@@ -246,8 +247,8 @@ public final class Copy {
   }
 
   /** Holds the loop for one pass over the subscriptions. The snapshot lives in {@code out}. */
-  public CopySnapshot snapshot(WireWriter out) {
-    long[] bodies = engine().write(out.clear());
+  public CopySnapshot snapshot(WireWriter out, FormatLevel level) {
+    long[] bodies = engine().write(out.clear(), level.current());
     // A merge is a tick of its own, so a half is its parent as of the position before. Whoever
     // follows the feed from there meets the merge, and the parent cannot outlive it.
     return isHalf()

@@ -6,6 +6,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.delivery.Bodies;
 import org.nearwatch.matcher.copy.Copies;
@@ -44,6 +45,7 @@ public final class Checkpointer {
   private static final int KEPT_BUFFER_BYTES = 64 << 20;
 
   private final Loop loop;
+  private final FormatLevel level;
   private final Storage storage;
   private final Copies copies;
   private final Turns turns;
@@ -66,6 +68,7 @@ public final class Checkpointer {
 
   public Checkpointer(
       Loop loop,
+      FormatLevel level,
       Storage storage,
       Copies copies,
       String self,
@@ -75,6 +78,7 @@ public final class Checkpointer {
       Bodies bodies) {
     this.bodies = bodies;
     this.loop = loop;
+    this.level = level;
     this.storage = storage;
     this.copies = copies;
     turns = new Turns(self, periodMillis, storage::checkpointBytes);
@@ -167,7 +171,7 @@ public final class Checkpointer {
   private CopySnapshot snapshot(Copy copy) {
     int bytes = Math.toIntExact(copy.engine().bytes());
     buffer = buffer.array().length < bytes ? new WireWriter(bytes) : buffer;
-    return copy.snapshot(buffer);
+    return copy.snapshot(buffer, level);
   }
 
   private void onSaved(Copy copy, GroupCheckpoint checkpoint, long storedBytes) {
