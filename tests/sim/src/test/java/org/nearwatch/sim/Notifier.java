@@ -277,14 +277,17 @@ final class Notifier {
       }
       boolean replaced = PostFacts.replaces(feed.record(newsAt), 0);
       boolean isYounger = newsAt > subscription.key.position();
+      long heldFrom = Math.max(at, subscription.versionAt(position));
       RESULTS_ARE_EXACT.require(
           cause == Cause.MOVED_UP
               ? !(first
                   && isYounger
-                  && newsAt > (origin == null ? after : Math.max(after, lastProgress))
+                  && newsAt
+                      > (origin == null && heldFrom == at ? after : Math.max(after, lastProgress))
                   && (PostFacts.reworded(post.record()) == null
                       || wasOwed(subscription, newsAt, at))
-                  && LongStream.rangeClosed(at, position).allMatch(p -> has(subscription, p, at)))
+                  && LongStream.rangeClosed(heldFrom, position)
+                      .allMatch(p -> has(subscription, p, at)))
               : isYounger
                   && (origin == null || newsAt > after)
                   && (cause == Cause.EDITED) == replaced,

@@ -307,7 +307,7 @@ public final class ChangeStream {
       blocked.add(lap);
     } else {
       asking++;
-      link.ask(lap.next(part, aim), page -> onAnswer(lap, link, page));
+      link.ask(lap.next(part, settled, aim), page -> onAnswer(lap, link, page));
     }
   }
 

@@ -76,9 +76,16 @@ final class Lap {
     return cursor != part.fromHash();
   }
 
-  PageQuestion next(Part part, long aim) {
+  PageQuestion next(Part part, long progress, long aim) {
     return new PageQuestion(
-        group, owedAfter(), known, aim, cursor, part.toHash(), waits.withheld());
+        group,
+        Math.min(progress, owedAfter()),
+        owedAfter(),
+        known,
+        aim,
+        cursor,
+        part.toHash(),
+        waits.withheld());
   }
 
   void advance(Part part, Page page) {

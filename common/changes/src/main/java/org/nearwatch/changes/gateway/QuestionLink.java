@@ -55,7 +55,7 @@ final class QuestionLink implements LinkHandler {
     PageQuestion question =
         (withheld.areAny() && withheld.areTooMany()) ? wanted.owingAll() : wanted;
     open.put(++ids, new Open(question, loop.nowMillis(), done));
-    question.write(out.clear().varint(ids));
+    question.write(out.clear().varint(ids), link.version());
     link.send(out);
   }
 

@@ -391,7 +391,7 @@ public final class ChangeServer {
       if (prompt.waiting().size() + behind.waiting().size() >= MAX_WAITING) {
         throw new MalformedException("a gateway has asked over " + MAX_WAITING + " questions");
       }
-      var asked = new Asked(id, PageQuestion.read(in), loop.nowNanos());
+      var asked = new Asked(id, PageQuestion.read(in, link.version()), loop.nowNanos());
       Line line = asked.question().after() < positions.getFirst() ? behind : prompt;
       line.waiting().add(() -> answer(line, asked));
       wake();

@@ -43,7 +43,8 @@ record ChangedResult(
    * its matches is as old as the reader's position, the reader may have had no result of it at all.
    *
    * <p>A revision or a wake hides all dates. A post from before both it and the reader's position
-   * was either sent to the reader or was no match then, so it is no news.
+   * was either sent to the reader or was no match then, so it is no news. But a reader cannot know
+   * how far each group has come, so after a revision that position is its last progress.
    *
    * @param undatedBefore no earlier than its last revision or wake
    * @param wasWhole whether the copy knew the whole result at the reader's position
@@ -55,6 +56,7 @@ record ChangedResult(
       byte[] owner,
       boolean takesExisting,
       List<RankedMatch> matches,
+      long progress,
       long after,
       BooleanSupplier wasWhole) {
     long[] order = new long[matches.size()];
@@ -64,6 +66,8 @@ record ChangedResult(
       added |= matches.get(rank).entered() > after ? 1 << rank : 0;
     }
     boolean mayBeFirst = takesExisting && Integer.bitCount(added) == order.length;
+    boolean isRevised = version != key.position();
+    long newsAfter = isRevised && version > after ? progress : after;
     int movedUp = 0;
     for (int rank = 0; rank < order.length; rank++) {
       RankedMatch match = matches.get(rank);
@@ -71,13 +75,12 @@ record ChangedResult(
           match.waited() ? match.post() > key.position() : match.entered() == match.post();
       boolean wasLacking =
           match.waited()
-              && match.post() <= after
+              && match.post() <= newsAfter
               && match.entered() > after
               && (match.post() < undatedBefore || (!mayBeFirst && wasWhole.getAsBoolean()));
       movedUp |= (asPosted && !wasLacking) ? 0 : 1 << rank;
     }
-    return new ChangedResult(
-        key, version != key.position(), owner, order, added, movedUp & added, matches);
+    return new ChangedResult(key, isRevised, owner, order, added, movedUp & added, matches);
   }
 
   long hash() {

@@ -13,6 +13,7 @@ record HiddenResult(
     long undatedBefore,
     byte[] owner,
     Retrospect retrospect,
+    long progress,
     long after,
     boolean wasWhole) {
   /** What the reader is owed if the store has nothing to add. */
@@ -32,6 +33,7 @@ record HiddenResult(
                 owner,
                 retrospect.after() == 0,
                 result.matches(),
+                progress,
                 after,
                 () -> wasWhole));
   }

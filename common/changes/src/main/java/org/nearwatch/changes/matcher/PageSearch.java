@@ -359,7 +359,14 @@ final class PageSearch {
           new Retrospect(subscribe, records.apply(subscribe), version, from, question.at(), then);
       boolean wasWhole = wasWhole(subscribe, then, question.owedAfter());
       hidden.add(
-          new HiddenResult(key, undatedBefore, owner, retrospect, question.owedAfter(), wasWhole));
+          new HiddenResult(
+              key,
+              undatedBefore,
+              owner,
+              retrospect,
+              question.progress(),
+              question.owedAfter(),
+              wasWhole));
       matches += retrospect.k();
     } else if (then.isShort()) {
       waits = waits.and(Waits.of(subscribe, question.owedAfter()));
@@ -376,6 +383,7 @@ final class PageSearch {
                 owner,
                 takesExisting,
                 then.matches(),
+                question.progress(),
                 after,
                 () -> wasWhole(subscribe, then, after)));
       }

@@ -27,7 +27,7 @@ import org.nearwatch.core.wire.Format;
  * </pre>
  */
 public final class ChangeProtocol {
-  public static final Format SERVICE = new Format("nearwatch-changes", 4);
+  public static final Format SERVICE = new Format("nearwatch-changes", 4).raisedAt(4);
 
   /** Stands in place of a question's id. */
   public static final long AIMS = 0;

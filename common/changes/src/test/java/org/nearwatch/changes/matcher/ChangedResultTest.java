@@ -18,7 +18,7 @@ class ChangedResultTest {
 
     var result =
         ChangedResult.ofMatches(
-            key, 1, 1, new byte[0], /* takesExisting= */ false, List.of(match), 6, () -> false);
+            key, 1, 1, new byte[0], /* takesExisting= */ false, List.of(match), 6, 6, () -> false);
 
     assertThat(result.hasMovedUp(0)).as("moved up").isFalse();
   }
