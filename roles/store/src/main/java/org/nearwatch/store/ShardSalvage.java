@@ -11,6 +11,7 @@ import org.nearwatch.store.index.DamagedSegments;
 import org.nearwatch.store.index.Image;
 import org.nearwatch.store.index.Patch;
 import org.nearwatch.store.index.SegmentFile;
+import org.nearwatch.store.index.SplitSearches;
 import org.nearwatch.store.index.Stretches;
 
 /**
@@ -47,7 +48,9 @@ public final class ShardSalvage {
   public Result write(Disk disk, long wallMillis) throws IOException {
     List<Image.Part> parts = new ArrayList<>();
     List<Stretches> leftOut = new ArrayList<>();
-    // A renewed post has left its table of expiries, and only its renewal says which post it is.
+    var searches = new SplitSearches(wreck);
+    // A renewed post has left its table of expiries, and a revised subscribe goes with its
+    // revision.
     int remadeBefore = 0;
     for (int part = 0; part < checkpoint.image().parts().size(); part++) {
       remadeBefore = wreck.lacksARenewal(part) ? part : remadeBefore;
@@ -62,6 +65,7 @@ public final class ShardSalvage {
       if (!wreck.lacksAll(patch.lacking())) {
         throw new IOException("cannot read " + old.file().name() + " in the backup");
       }
+      searches.mend(patch);
       leftOut.add(patch.lacking());
       for (long salt = old.file().salt(); patch.hasMore(); ) {
         salt = Terms.mix(salt + 1);

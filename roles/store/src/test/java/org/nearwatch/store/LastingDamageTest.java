@@ -19,9 +19,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.plan.Extent;
 import org.nearwatch.core.record.PostFacts;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Renewal;
+import org.nearwatch.core.record.Revision;
 import org.nearwatch.core.record.SubscribeFacts;
+import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
 import org.nearwatch.storage.Pins;
@@ -285,8 +288,7 @@ class LastingDamageTest {
         disk.flipBit(draft.contents().files().getLast().name(), amongTheRows, bit);
       }
     }
-    Contents contents =
-        Contents.open(0, ShardCheckpoint.load(0, disk, Shelf.checkpointName(0)).image(), disk);
+    Contents contents = contentsOf(disk);
 
     List<Stored> expired = new ArrayList<>();
     contents.visitExpired(1000, expired::add);
@@ -461,6 +463,71 @@ class LastingDamageTest {
     assertThat(listSubscribes()).hasSizeBetween(subscribes - 2, subscribes - 1);
   }
 
+  @Test
+  void aRestoreLeavesOutASearchWhoseChangeNoNodeCanRead() throws IOException {
+    SimDisk disk = shardWithChangedSearches(/* damagedSegment= */ 1);
+
+    var result = new ShardSalvage(disk.copy(), 0).write(disk, 0);
+
+    List<Stored> listed = searchesOn(disk);
+    assertThat(listed)
+        .hasSizeBetween(38, 39)
+        .allMatch(each -> RecordKind.REVISE.isAt(each.record(), 0));
+    assertThat(result.leftOut().size()).isEqualTo(2L * (40 - listed.size()));
+  }
+
+  @Test
+  void aRestoreKeepsAChangedSearchWhoseSubscribeNoNodeCanRead() throws IOException {
+    SimDisk disk = shardWithChangedSearches(/* damagedSegment= */ 0);
+
+    var result = new ShardSalvage(disk.copy(), 0).write(disk, 0);
+
+    assertThat(searchesOn(disk))
+        .hasSize(40)
+        .allMatch(each -> RecordKind.REVISE.isAt(each.record(), 0));
+    assertThat(result.leftOut().isEmpty()).isTrue();
+    Contents contents = contentsOf(disk);
+    for (int position = 1; position <= 40; position++) {
+      contents.unsubscribe(Records.key(search(position, "bike"), 0, position));
+    }
+    assertThat(contents.digest()).as("what is left once all have ended").isZero();
+  }
+
+  /** The first of its two segments has the subscribes, and the second their revisions. */
+  private static SimDisk shardWithChangedSearches(int damagedSegment) throws IOException {
+    SimDisk disk = new SimDisk();
+    try (ShardDraft draft = new ShardDraft(0, disk, new StoreSizes(1 << 20, 1 << 20, 0), 0)) {
+      for (int position = 1; position <= 40; position++) {
+        draft.add(position, search(position, "bike"));
+      }
+      draft.save(40, 0);
+      for (int position = 1; position <= 40; position++) {
+        SubscriptionKey key = Records.key(search(position, "bike"), 0, position);
+        draft.contents().revise(40 + position, Revision.of(key, search(-position, "sofa")));
+      }
+      draft.save(80, 0);
+      for (int bit = 0; bit < 4; bit++) {
+        disk.flipBit(draft.contents().files().get(damagedSegment).name(), 0, bit);
+      }
+    }
+    return disk;
+  }
+
+  private static byte[] search(int latE7, String word) {
+    return Records.subscribe(
+        latE7, 0, 1, word.getBytes(UTF_8), SubscribeFacts.plain(4, false, 1), new byte[600]);
+  }
+
+  private static Contents contentsOf(SimDisk disk) throws IOException {
+    return Contents.open(0, ShardCheckpoint.load(0, disk, Shelf.checkpointName(0)).image(), disk);
+  }
+
+  private static List<Stored> searchesOn(SimDisk disk) throws IOException {
+    List<Stored> listed = new ArrayList<>();
+    contentsOf(disk).visitSubscribes(null, 0, Long.MAX_VALUE, listed::add);
+    return listed;
+  }
+
   /** Gives how many the page had. */
   private int damageSomeSubscribes() throws IOException {
     byte[] subscribe =
@@ -509,16 +576,14 @@ class LastingDamageTest {
     assertThat(new ShardSalvage(disk.copy(), 0).write(disk, 0).leftOut().size()).isPositive();
 
     List<Stored> expired = new ArrayList<>();
-    Contents.open(0, ShardCheckpoint.load(0, disk, Shelf.checkpointName(0)).image(), disk)
-        .visitExpired(2000, expired::add);
+    contentsOf(disk).visitExpired(2000, expired::add);
     assertThat(expired).hasSize(40);
   }
 
   @Test
   void soDoesOneWhoseRenewalNoNodeCanRead() throws IOException {
     SimDisk disk = shardWithUnreadableRenewals();
-    Contents contents =
-        Contents.open(0, ShardCheckpoint.load(0, disk, Shelf.checkpointName(0)).image(), disk);
+    Contents contents = contentsOf(disk);
 
     List<Stored> expired = new ArrayList<>();
     contents.visitExpired(2000, expired::add);

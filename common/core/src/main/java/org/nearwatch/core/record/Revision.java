@@ -85,6 +85,13 @@ public final class Revision {
         : record;
   }
 
+  /** A subscribe with a revision's search, and with the key and the group of its subscription. */
+  public static byte[] asSubscribe(byte[] revision) {
+    byte[] subscribe = searchOf(revision);
+    System.arraycopy(revision, 1, subscribe, 1, Records.KEY_AND_GROUP_BYTES);
+    return subscribe;
+  }
+
   static boolean isSound(byte[] data, int at, int length) {
     if (length <= SEARCH || !RecordKind.SUBSCRIBE.isAt(data, at + SEARCH)) {
       return false;

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.storage.Stored;
@@ -159,6 +160,16 @@ public final class Patch {
     unread.removeIf((long position) -> later.complete().has(position));
     later.live().stream().filter(doc -> later.complete().has(doc.position())).forEach(this::add);
     return wanted.size() - unread.size() < before || unread.size() < unreadBefore;
+  }
+
+  /** Lets go of some docs that it has, which it then lacks. */
+  void giveUp(Predicate<Stored> test) {
+    for (long position : records.keySet().toLongArray()) {
+      if (test.test(new Stored(position, records.get(position)))) {
+        records.remove(position);
+        add(new Stored(position, new byte[0]));
+      }
+    }
   }
 
   boolean has(long position) {
