@@ -10,8 +10,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.nearwatch.core.record.HoldingMark;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Respelling;
+import org.nearwatch.core.record.SpelledWords;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.Terms;
 import org.nearwatch.core.wire.WireWriter;
@@ -20,9 +23,10 @@ import org.nearwatch.core.wire.WireWriter;
  * Keeps old results as they were, although posts and keywords are split by today's rules.
  *
  * <p>Where the rules disagree about a subscription and a post, both get a <em>mark</em>, a word
- * that nobody can type. The subscription has it as a keyword if it holds the post, and in {@code
- * none} if it passed the post over. So no other pair is affected. Subscriptions that had the same
- * words share their marks, since the same posts matched them, unless a respell parted them.
+ * that nobody can type. If the subscription holds the post, it has that {@link HoldingMark} among
+ * its keywords and in each of its filters. If it passed the post over, it has the mark in {@code
+ * none}. So no other pair is affected. Subscriptions that had the same words share their marks,
+ * since the same posts matched them, unless a respell parted them.
  */
 final class Amendments {
   private final Map<Long, String> holding = new HashMap<>();
@@ -46,7 +50,7 @@ final class Amendments {
       passing.put(subscription, "@s" + HexFormat.of().toHexDigits(subscription));
       return true;
     }
-    return mark(holding, subscription, "@h" + HexFormat.of().toHexDigits(kind), post);
+    return mark(holding, subscription, HoldingMark.PREFIX + HexFormat.of().toHexDigits(kind), post);
   }
 
   /** The post must not match the subscription. Says whether that is news. */
@@ -79,18 +83,50 @@ final class Amendments {
     return joined(fields);
   }
 
-  /** A subscribe as the store gets it: with spares, its marks, and these keywords' spellings. */
-  byte[] ofSubscribe(long subscription, byte[] old, byte[] spellings) {
-    List<String> fields = fields(spellings, 0, spellings.length);
-    if (holding.containsKey(subscription) && fields.size() < Records.MAX_SPELLINGS) {
-      fields.add(holding.get(subscription));
+  /** A subscribe as the store gets it: with spares, and with those of its marks that fit. */
+  byte[] ofSubscribe(long subscription, byte[] subscribe) {
+    List<List<String>> runs = runsOf(subscribe);
+    String held = holding.get(subscription);
+    if (held != null) {
+      // An empty none needs no mark.
+      runs.stream().filter(run -> !run.isEmpty()).forEach(run -> addIfItFits(held, run, runs));
     }
-    int keywords = fields.size();
-    fields.addAll(fields(old, Records.keywordsTo(old, 0) + 1, Records.wordsTo(old, 0)));
-    if (passing.containsKey(subscription) && fields.size() < Records.MAX_TERMS) {
-      fields.add(passing.get(subscription));
+    if (passing.containsKey(subscription)) {
+      // It comes before a holding mark, which the post may have for another of this kind.
+      addIfItFits(passing.get(subscription), runs.getLast(), runs);
     }
-    return SubscribeFacts.withSpares(old, joined(fields), keywords);
+    byte[] marked = withRuns(subscribe, runs);
+    return SubscribeFacts.withSpares(
+        marked, joined(runs.stream().flatMap(List::stream).toList()), runs.getFirst().size());
+  }
+
+  private static void addIfItFits(String mark, List<String> run, List<List<String>> runs) {
+    if (runs.stream().mapToInt(List::size).sum() < Records.MAX_TERMS
+        && (run.size() < Records.MAX_SPELLINGS || !run.equals(runs.getFirst()))) {
+      run.addFirst(mark);
+    }
+  }
+
+  /** Its spellings, divided as in {@link SpelledWords}. */
+  static List<List<String>> runsOf(byte[] subscribe) {
+    SubscribeFacts facts = SubscribeFacts.of(subscribe, 0);
+    List<String> left =
+        fields(subscribe, Records.wordsFrom(subscribe, 0), Records.wordsTo(subscribe, 0));
+    List<List<String>> runs = new ArrayList<>();
+    for (int size :
+        IntStream.concat(IntStream.of(facts.keywords()), IntStream.of(facts.all())).toArray()) {
+      runs.add(new ArrayList<>(left.subList(0, size)));
+      left.subList(0, size).clear();
+    }
+    runs.add(left);
+    return runs;
+  }
+
+  static byte[] withRuns(byte[] subscribe, List<List<String>> runs) {
+    byte[] words = joined(runs.stream().flatMap(List::stream).toList());
+    int[] all = runs.subList(1, runs.size() - 1).stream().mapToInt(List::size).toArray();
+    return SubscribeFacts.withWords(
+        subscribe, new SpelledWords(words, runs.getFirst().size(), all));
   }
 
   static List<String> marksOf(byte[] words) {

@@ -24,6 +24,7 @@ import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Reach;
 import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SpelledWords;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.engine.SubscriptionView;
 import org.nearwatch.gateway.json.Resplitter;
@@ -125,13 +126,13 @@ public final class StoreFounding {
       try {
         fill();
         amendedMore = false;
-        long differing = check();
-        if (differing == 0) {
+        SortedSet<Long> differing = check();
+        if (differing.isEmpty()) {
           return new Tally(subscriptions, posts, amendments.posts(), List.copyOf(leftOut));
         } else if (!amendedMore) {
           throw new IOException(
-              ("nothing was restored, since a store would change the result of the subscription"
-                      + " made at position %d; end that one, and take another backup")
+              ("nothing was restored, since a store would change the results of the subscriptions"
+                      + " made at positions %s; end those, and take another backup")
                   .formatted(differing));
         }
       } finally {
@@ -182,10 +183,17 @@ public final class StoreFounding {
 
   private void addSubscribe(long position, byte[] subscribe) throws IOException {
     shardOfSubscribe(position)
-        .add(
-            position,
-            amendments.ofSubscribe(position, subscribe, resplitter.spellingsOf(subscribe)));
+        .add(position, amendments.ofSubscribe(position, spelledToday(subscribe, resplitter)));
     subscriptions++;
+  }
+
+  /** Its keywords have today's spellings in place of the old, and its filters have both. */
+  static byte[] spelledToday(byte[] subscribe, Resplitter resplitter) throws IOException {
+    List<List<String>> runs = Amendments.runsOf(subscribe);
+    byte[] keywords = resplitter.spellingsOf(subscribe);
+    runs.set(0, Amendments.fields(keywords, 0, keywords.length));
+    byte[] renewed = Amendments.withRuns(subscribe, runs);
+    return SpelledWords.grown(renewed, resplitter.runsOf(subscribe)).orElse(renewed);
   }
 
   private ShardDraft shardOfSubscribe(long position) {
@@ -208,9 +216,9 @@ public final class StoreFounding {
     posts++;
   }
 
-  /** The position of some subscription to which the store gives another result, or 0. */
-  private long check() throws IOException {
-    long differing = 0;
+  /** The positions of the subscriptions to which the store gives other results. */
+  private SortedSet<Long> check() throws IOException {
+    SortedSet<Long> differing = new TreeSet<>();
     for (SavedGroup group : groups.keySet()) {
       List<Result> results = new ArrayList<>();
       group
@@ -229,7 +237,9 @@ public final class StoreFounding {
           for (List<List<StoredMatch>> answers : byShard) {
             found.addAll(answers.get(i));
           }
-          differing = agrees(batch.get(i), found) ? differing : batch.get(i).question().after();
+          if (!agrees(batch.get(i), found)) {
+            differing.add(batch.get(i).question().after());
+          }
         }
       }
     }

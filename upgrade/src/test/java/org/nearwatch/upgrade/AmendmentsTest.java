@@ -62,9 +62,9 @@ class AmendmentsTest {
     byte[] words =
         amendments.ofPost(
             post, requireNonNull(new Spellings().ofPost(text, Respelling.HOLD_LEVEL)));
-    byte[] stored = Records.subscribe(0, 0, 1, "old".getBytes(UTF_8), new byte[0]);
+    byte[] stored = Records.subscribe(0, 0, 1, spelling.getBytes(UTF_8), new byte[0]);
     var batch = new RecordBatch();
-    batch.add(subscription, amendments.ofSubscribe(subscription, stored, spelling.getBytes(UTF_8)));
+    batch.add(subscription, amendments.ofSubscribe(subscription, stored));
     batch.add(post, Records.post(0, 0, words, new byte[0]));
     var engine = new Engine();
     engine.apply(batch);

@@ -2,6 +2,7 @@ package org.nearwatch.engine;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import org.nearwatch.core.record.HoldingMark;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
@@ -164,7 +165,13 @@ final class Filters {
       }
       from = to + 1;
     }
-    return !mentionsAny(batch, post, page, from, last);
+    for (int end; from < last; from = end + 1) {
+      end = Terms.fieldEnd(page, from, last);
+      if (batch.mentions(post, page, from, end)) {
+        return HoldingMark.is(page, from, end);
+      }
+    }
+    return true;
   }
 
   private static boolean mentionsAny(RecordBatch batch, int post, byte[] words, int from, int to) {

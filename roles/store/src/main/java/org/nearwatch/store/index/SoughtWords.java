@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.record.HoldingMark;
 import org.nearwatch.core.record.ImpliedKeywords;
 import org.nearwatch.core.record.IndexTerms;
 import org.nearwatch.core.record.PostWords;
@@ -41,6 +42,11 @@ final class SoughtWords {
 
   private final List<List<SameLetters>> required = new ArrayList<>();
   private final List<SameLetters> forbidden;
+
+  /** A {@link HoldingMark} in {@code none}, and the spellings that it lets a post off. */
+  private final List<SameLetters> pardon;
+
+  private final List<SameLetters> pardonable;
   private final Map<String, Integer> places = new HashMap<>();
 
   SoughtWords(byte[] subscribe, SubscribeFacts facts) {
@@ -54,7 +60,15 @@ final class SoughtWords {
       demand(spellings.subList(next, next + size));
       next += size;
     }
-    forbidden = SameLetters.among(spellings.subList(next, spellings.size()));
+    List<String> none = spellings.subList(next, spellings.size());
+    int mark = 0;
+    while (mark < none.size() && !none.get(mark).startsWith(HoldingMark.PREFIX)) {
+      mark++;
+    }
+    int afterMark = Math.min(mark + 1, none.size());
+    forbidden = SameLetters.among(none.subList(0, mark));
+    pardon = SameLetters.among(none.subList(mark, afterMark));
+    pardonable = SameLetters.among(none.subList(afterMark, none.size()));
     boolean needsOneWord = demands.size() == 1;
     for (int[] spelling : needsOneWord ? demands.getFirst() : List.<int[]>of()) {
       needsOneWord &= spelling.length == 1;
@@ -94,7 +108,8 @@ final class SoughtWords {
         return false;
       }
     }
-    return !mentionsAny(post, forbidden);
+    return !mentionsAny(post, forbidden)
+        && (!mentionsAny(post, pardonable) || mentionsAny(post, pardon));
   }
 
   private static boolean mentionsAny(PostWords post, List<SameLetters> keywords) {
