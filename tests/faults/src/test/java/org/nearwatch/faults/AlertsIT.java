@@ -141,6 +141,15 @@ class AlertsIT {
   /** All are one search's, and so come in the order of their posts. */
   private static List<String> alerts(Cluster cluster, String search, long after, long through)
       throws Exception {
+    List<String> alerts = new ArrayList<>();
+    for (JsonNode event : events(cluster, after, through)) {
+      event.path("alerts").forEach(alert -> alerts.add(describe(event, alert, search)));
+    }
+    return alerts;
+  }
+
+  /** Those of a stream of all alerts, until one has come to a position. */
+  static List<JsonNode> events(Cluster cluster, long after, long through) throws Exception {
     HttpRequest request =
         HttpRequest.newBuilder(cluster.urls.getFirst().resolve("/v1/alerts?after=" + after))
             .build();
@@ -156,13 +165,13 @@ class AlertsIT {
       assertThat(answer.get().statusCode()).isEqualTo(200);
       Iterator<String> lines =
           answer.get().body().filter(line -> line.startsWith("data: ")).iterator();
-      List<String> alerts = new ArrayList<>();
+      List<JsonNode> events = new ArrayList<>();
       for (long progress = 0; progress < through; ) {
         JsonNode event = ApiJson.parse(lines.next().substring("data: ".length()));
         progress = event.path("position").asLong();
-        event.path("alerts").forEach(alert -> alerts.add(describe(event, alert, search)));
+        events.add(event);
       }
-      return alerts;
+      return events;
     } finally {
       client.shutdownNow();
     }

@@ -76,7 +76,7 @@ class StoreFeatures {
       write(cluster, "late");
       Path backup = kept.resolve(StoredClusterIT.BACKUP);
       run(nearwatch(List.of("backup", backup.toString(), "--cluster=" + file)));
-      Files.write(kept.resolve(StoredFeaturesIT.ANSWERS), answers(cluster));
+      Files.write(kept.resolve(StoredFeaturesIT.ANSWERS), answers(cluster, reads));
       cluster.strikeAll();
       for (NodeProcess node : cluster.nodes) {
         node.kill();
@@ -89,7 +89,7 @@ class StoreFeatures {
       List<String> posts = posts("next", "post");
       Files.write(kept.resolve(StoredFeaturesIT.NEXT_POSTS), posts);
       StoredFeaturesIT.send(cluster, posts);
-      Files.write(kept.resolve(StoredFeaturesIT.NEXT_ANSWERS), answers(cluster));
+      Files.write(kept.resolve(StoredFeaturesIT.NEXT_ANSWERS), answers(cluster, reads));
     }
     // Nobody reads a matcher's ballast, whose random bytes would be most of the archive.
     String archive = System.getProperty("faults.store").replace("KIND", kind);
@@ -165,7 +165,7 @@ class StoreFeatures {
     return posts;
   }
 
-  private List<String> answers(Cluster cluster) {
+  static List<String> answers(Cluster cluster, List<String> reads) {
     return Programs.sideBySide(
         reads,
         path -> {
@@ -175,7 +175,7 @@ class StoreFeatures {
         });
   }
 
-  private static String json(String quoted) {
+  static String json(String quoted) {
     return quoted.replace('\'', '"');
   }
 }

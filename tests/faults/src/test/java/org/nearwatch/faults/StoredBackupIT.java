@@ -16,7 +16,7 @@ class StoredBackupIT {
 
   /** Release 0.1.0 made no backups. */
   @ParameterizedTest
-  @ValueSource(strings = {"0.2.0", "0.3.0", "0.4.0", "0.5.0"})
+  @ValueSource(strings = {"0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"})
   void itIsRestoredWholeAndGoesOn(String release) throws Exception {
     Path dir = Programs.freshFolder("stored-backup-" + release);
     run("tar", "-xzf", "src/test/fixtures/backup-" + release + ".tar.gz", "-C", dir);

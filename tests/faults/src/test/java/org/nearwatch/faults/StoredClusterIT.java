@@ -35,7 +35,7 @@ class StoredClusterIT {
   private static final int TAIL = 500;
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"})
+  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"})
   void itOpensWholeAndGoesOnAndLaterVersionsOfItAreRefusedByName(String release) throws Exception {
     Path dir = Programs.freshFolder("stored-" + release);
     run("tar", "-xzf", "src/test/fixtures/cluster-" + release + ".tar.gz", "-C", dir);

@@ -133,7 +133,7 @@ class StoredFeaturesIT {
     return old.required("path").asText();
   }
 
-  private static void assertAnswers(
+  static void assertAnswers(
       Cluster cluster, Stream<JsonNode> answers, UnaryOperator<JsonNode> kept) {
     assertThat(Programs.sideBySide(answers.toList(), old -> assertAnswer(cluster, old, kept)))
         .isNotEmpty();

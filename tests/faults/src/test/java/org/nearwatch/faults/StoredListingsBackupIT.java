@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The backup of each cluster of {@link StoredListingsIT}. */
 class StoredListingsBackupIT {
   @ParameterizedTest
-  @ValueSource(strings = {"0.4.0", "0.5.0"})
+  @ValueSource(strings = {"0.4.0", "0.5.0", "0.6.0"})
   void itsBackupIsRestoredWholeAndGoesOn(String release) throws Exception {
     Path stored = StoredListingsIT.unpack("backed-up-listings-", release);
     Path backup = stored.resolve(StoredClusterIT.BACKUP);

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Each release's cluster with a store, made by {@link StoreListings}. */
 class StoredListingsIT {
   @ParameterizedTest
-  @ValueSource(strings = {"0.4.0", "0.5.0"})
+  @ValueSource(strings = {"0.4.0", "0.5.0", "0.6.0"})
   void itsFoldersOpenWholeAndGoOn(String release) throws Exception {
     Path dir = unpack("stored-listings-", release);
     Ledger ledger = Ledger.read(dir.resolve(StoredClusterIT.LEDGER));
