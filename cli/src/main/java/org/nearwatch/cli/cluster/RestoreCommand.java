@@ -31,6 +31,7 @@ import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.log.FeedBackup;
 import org.nearwatch.matcher.disk.FeedMark;
+import org.nearwatch.raft.Seed;
 import org.nearwatch.replica.ClusterMark;
 import org.nearwatch.runtime.FolderDisk;
 import org.nearwatch.runtime.LevelMark;
@@ -253,7 +254,8 @@ public final class RestoreCommand implements Callable<Integer> {
               FeedBackup.withRetryWindow(
                   state, cluster.settings().getInt(Setting.RETRY_WINDOW_POSITIONS));
         }
-        copied.keySet().retainAll(Set.copyOf(FeedBackup.segmentsOf(state)));
+        Set<String> segments = Set.copyOf(FeedBackup.segmentsOf(state));
+        copied.keySet().removeIf(file -> !segments.contains(file) && !file.equals(Seed.FILE));
         made = Map.of(FeedBackup.Origin.FILE, state);
       } else if (plan.hasStore()) {
         List<Shard> held =
