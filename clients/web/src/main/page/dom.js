@@ -26,6 +26,14 @@ export function element(tag, className, ...children) {
 }
 
 /**
+ * The second half of a double click would meet whatever the first has put in that place.
+ * @param {UIEvent} click
+ */
+export function isRepeat(click) {
+  return click.detail > 1;
+}
+
+/**
  * @param {string} id
  * @param {string} text
  */

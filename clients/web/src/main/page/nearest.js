@@ -2,7 +2,7 @@
 
 import { AlertList } from "./alert-list.js";
 import { AreaPen } from "./area.js";
-import { byId, distance, figure, inputById, say } from "./dom.js";
+import { byId, distance, figure, inputById, isRepeat, say } from "./dom.js";
 import { Liveness } from "./liveness.js";
 import { MatchList } from "./match-list.js";
 import { NearestMap } from "./nearest-map.js";
@@ -62,7 +62,7 @@ export class Nearest {
   constructor(session, map, clock) {
     this.#session = session;
     this.#list = new MatchList(clock);
-    this.#alerts = new AlertList(session);
+    this.#alerts = new AlertList(session, `${STORED_AS} alerts`);
     this.#pen = new AreaPen(
       map,
       () => this.map.stopFollowing(),
@@ -70,7 +70,7 @@ export class Nearest {
     );
     this.map = new NearestMap(map);
     this.liveness = new Liveness(session);
-    map.on("click", ({ latlng }) => this.#pinAt(latlng));
+    map.on("click", ({ latlng, originalEvent }) => isRepeat(originalEvent) || this.#pinAt(latlng));
     byId("map").addEventListener("keydown", (event) => {
       if (event.key !== "Enter" || event.target !== event.currentTarget) return;
       event.preventDefault();
@@ -92,7 +92,9 @@ export class Nearest {
     // A stream that was resumed waits for its position, which another cluster may never reach.
     this.liveness.onUnknown = () => this.#watch(this.#current?.search);
     addEventListener("storage", ({ key }) => {
-      if (this.#searches.isKey(key) && this.#searches.all().at(-1)?.id !== this.#current?.search.id) this.resume();
+      if (!this.#searches.isKey(key)) return;
+      const [newest, shown] = [this.#searches.all().at(-1), this.#current?.search];
+      if (newest?.id !== shown?.id || newest?.k !== shown?.k) this.resume();
     });
     session.onToken = () => this.resume();
   }
@@ -106,7 +108,6 @@ export class Nearest {
     const older = this.#searches.all();
     const search = older.pop();
     if (search) fillForm(search);
-    this.#pen.refresh();
     this.#watch(search);
     for (const id of new Set([...older.map((each) => each.id), ...(this.#replaced.get() ?? [])])) this.#drop(id);
   }
@@ -129,13 +130,16 @@ export class Nearest {
       wish = readForm();
     } catch (failure) {
       if (!(failure instanceof SyntaxError)) throw failure;
-      return say("problem", `${failure.message}.`);
+      return say("problem", `${failure.message}.${this.#unchanged()}`);
     }
     this.#asked++;
     say("problem", "");
     const current = this.#current;
-    if (!current || current.search.id === this.#stopping || !isSameSearch(wish, current.search)) {
+    if (!current || current.search.id === this.#stopping) {
       this.#subscribe(wish);
+    } else if (!isSameSearch(wish, current.search)) {
+      const keepsAlerts = wish.alert && isSameSearch({ ...wish, k: current.search.k }, current.search);
+      this.#subscribe(wish, keepsAlerts ? current.search : undefined);
     } else if (current.hasFailed) {
       this.#watch(current.search);
     } else {
@@ -147,8 +151,9 @@ export class Nearest {
   /**
    * The old subscription and its list stay until the new one is stored.
    * @param {Subscription} wish
+   * @param {Search} [changed] The one to change in place, so that its alerts go on without a gap.
    */
-  async #subscribe(wish) {
+  async #subscribe(wish, changed) {
     const asked = this.#asked;
     byId("ask").ariaBusy = "true";
     const puzzling = setTimeout(
@@ -156,17 +161,25 @@ export class Nearest {
       PUZZLING_MS,
     );
     try {
-      const { id, position } = await this.#session.client.subscribe(wish);
-      if (asked === this.#asked) this.#replace({ ...wish, id }, position);
-      else this.#drop(id);
+      if (changed) {
+        await this.#session.client.resubscribe(changed.id, wish);
+        if (changed.id === this.#current?.search.id) this.#replace({ ...changed, k: wish.k });
+      } else {
+        const { id, position } = await this.#session.client.subscribe(wish);
+        if (asked === this.#asked) this.#replace({ ...wish, id, since: position });
+        else this.#drop(id);
+      }
     } catch (failure) {
       if (asked !== this.#asked) return;
       byId("ask").ariaBusy = "false";
-      const unchanged = this.#current ? " The list is unchanged." : "";
-      say("problem", `Watch failed: ${inFormsWords(this.#session.explain(failure))}.${unchanged}`);
+      say("problem", `Watch failed: ${inFormsWords(this.#session.explain(failure))}.${this.#unchanged()}`);
     } finally {
       clearTimeout(puzzling);
     }
+  }
+
+  #unchanged() {
+    return this.#current ? " The list is unchanged." : "";
   }
 
   /** The list stays until the cluster has ended its subscription. */
@@ -195,15 +208,12 @@ export class Nearest {
     if (this.#current?.search.id === id) this.#watch(undefined);
   }
 
-  /**
-   * @param {Search} search
-   * @param {number} since
-   */
-  #replace(search, since) {
+  /** @param {Search} search */
+  #replace(search) {
     const older = new Set([this.#current?.search, ...this.#searches.all()].map((each) => each?.id));
     this.#searches.add(search);
-    for (const id of older) if (id) this.#drop(id);
-    this.#watch(search, since);
+    for (const id of older) if (id && id !== search.id) this.#drop(id);
+    this.#watch(search);
   }
 
   /** @param {string} id */
@@ -223,15 +233,15 @@ export class Nearest {
   /**
    * Turns the pin, the heading and the list to one search at once.
    * @param {Search | undefined} search
-   * @param {number} [since] Its position, if it is new.
    */
-  #watch(search, since) {
+  #watch(search) {
     this.#current?.watch.close();
     this.#current = undefined;
     this.#list.clear();
     this.matches = [];
     this.onMatches();
-    this.#alerts.follow(search?.alert && search.id, since);
+    this.#alerts.follow(search);
+    this.#pen.follow(search?.area);
     this.map.pin(search);
     this.liveness.follow(search?.id);
     say("problem", "");

@@ -53,12 +53,14 @@ export function readForm() {
  * @param {string} refusal
  */
 export function inFormsWords(refusal) {
-  return refusal.replace(API_NAME, (_, name, index, attribute) => {
-    const id = { within_m: "within", "alert.drop": "drop" }[String(name)] ?? name;
-    const field = id === "area" ? "The area" : `“${inputById(id).labels?.[0].textContent?.split(",")[0].trim()}”`;
-    if (id === "area") return field;
-    return attribute ? `“${attribute}” in ${field}` : index ? `Entry ${Number(index) + 1} of ${field}` : field;
-  });
+  return refusal
+    .replace(/(?<=must be [^,]*\d) strings\b/, " words or phrases")
+    .replace(API_NAME, (_, name, index, attribute) => {
+      const id = { within_m: "within", "alert.drop": "drop" }[String(name)] ?? name;
+      const field = id === "area" ? "The area" : `“${inputById(id).labels?.[0].textContent?.split(",")[0].trim()}”`;
+      if (id === "area") return field;
+      return attribute ? `“${attribute}” in ${field}` : index ? `Entry ${Number(index) + 1} of ${field}` : field;
+    });
 }
 
 /**
