@@ -11,6 +11,7 @@ import org.nearwatch.alerts.index.PostSampler;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.RoleHeap;
 import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Signal;
@@ -74,7 +75,7 @@ final class AlertOutputGate {
   AlertOutputGate(Env env, ClusterSpec cluster) {
     loop = env.loop();
     limit = cluster.settings().get(Setting.ALERT_OUTPUT_LIMIT);
-    sampler = new PostSampler(env, cluster.logAddresses());
+    sampler = new PostSampler(env, cluster.logAddresses(), RoleHeap.bytes(Role.GATEWAY));
     sample = sampler.sample();
     estimates.note(loop.nowMillis(), 0, Math::min);
   }

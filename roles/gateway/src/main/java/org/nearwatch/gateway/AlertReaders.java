@@ -2,8 +2,8 @@ package org.nearwatch.gateway;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 import org.nearwatch.alerts.client.AlertClient;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Role;
@@ -13,6 +13,7 @@ import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.plan.Health;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.plan.Shard;
 
 /** What a gateway knows of its readers of alerts, and of how far back they can read. */
 public final class AlertReaders {
@@ -40,8 +41,21 @@ public final class AlertReaders {
     long leaptTo = plan.losses().leaptTo();
     long kept = roster.trimmedByMostOf(plan.withRole(Role.LOG).size()).orElse(oldest);
     trimmed = kept > leaptTo ? kept : 0;
-    oldest = Math.max(kept, leaptTo);
+    oldest = Math.max(Math.max(kept, leaptTo), horizon(plan, roster));
     feedEnd = end;
+  }
+
+  /** Before this, no holder of some shard knows what the searches were. One that is down may. */
+  private static long horizon(Plan plan, Roster roster) {
+    long horizon = 0;
+    for (Shard shard : plan.shards()) {
+      LongStream each =
+          shard.stores().stream()
+              .map(roster::get)
+              .mapToLong(seen -> seen == null ? 0 : (long) seen.status().get(Signal.ALERT_HORIZON));
+      horizon = Math.max(horizon, each.min().orElse(0));
+    }
+    return horizon;
   }
 
   /**
@@ -54,20 +68,34 @@ public final class AlertReaders {
     return Math.max(oldest, history.leaptTo());
   }
 
-  static Optional<String> warning(Plan plan, Roster roster) {
-    List<String> cutShort = new ArrayList<>();
-    for (Member log : plan.withRole(Role.LOG)) {
-      Roster.Sighting seen = roster.get(log.name());
-      if (seen != null && seen.up() && seen.status().get(Signal.ALERT_RETENTION_SHORT) > 0) {
-        cutShort.add(log.name());
+  static List<String> warnings(Plan plan, Roster roster) {
+    List<String> warnings = new ArrayList<>();
+    List<String> logs = saying(Signal.ALERT_RETENTION_SHORT, Role.LOG, plan, roster);
+    if (!logs.isEmpty()) {
+      warnings.add(
+          Health.are(logs)
+              + " keeping less feed for readers of alerts than alert_retention_seconds: add disk,"
+              + " or see that erase_seconds is at least twice as long");
+    }
+    List<String> stores = saying(Signal.ALERT_PAST_SHORT, Role.STORE, plan, roster);
+    if (!stores.isEmpty()) {
+      warnings.add(
+          Health.are(stores)
+              + " short of heap for searches that have been changed or ended, so readers of alerts"
+              + " cannot go back as far as the feed does: add heap");
+    }
+    return warnings;
+  }
+
+  private static List<String> saying(Signal flag, Role role, Plan plan, Roster roster) {
+    List<String> names = new ArrayList<>();
+    for (Member member : plan.withRole(role)) {
+      Roster.Sighting seen = roster.get(member.name());
+      if (seen != null && seen.up() && seen.status().get(flag) > 0) {
+        names.add(member.name());
       }
     }
-    return cutShort.isEmpty()
-        ? Optional.empty()
-        : Optional.of(
-            Health.are(cutShort)
-                + " keeping less feed for readers of alerts than alert_retention_seconds: add disk,"
-                + " or see that erase_seconds is at least twice as long");
+    return names;
   }
 
   void report(NodeStatus.Builder status) {

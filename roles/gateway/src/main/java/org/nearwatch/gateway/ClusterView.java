@@ -60,7 +60,7 @@ public record ClusterView(
     List<String> warnings = new ArrayList<>(WeakSpots.warnings(plan));
     upgrade().warning().ifPresent(warnings::add);
     OldSpellings.warning(plan).ifPresent(warnings::add);
-    AlertReaders.warning(plan, roster).ifPresent(warnings::add);
+    warnings.addAll(AlertReaders.warnings(plan, roster));
     Set<String> known = nodes().keySet();
     List<String> absent =
         listed.stream().map(NodeSpec::name).filter(name -> !known.contains(name)).toList();

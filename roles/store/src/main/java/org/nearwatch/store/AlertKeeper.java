@@ -1,42 +1,37 @@
 package org.nearwatch.store;
 
-import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.nearwatch.alerts.index.AlertIndex;
 import org.nearwatch.alerts.index.OutputSample;
 import org.nearwatch.alerts.index.PostSampler;
 import org.nearwatch.alerts.server.AlertServer;
-import org.nearwatch.alerts.server.ShardAlerts;
 import org.nearwatch.core.cluster.ClusterSpec;
+import org.nearwatch.core.cluster.Erasure;
+import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.RosterClient;
 import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
-import org.nearwatch.core.record.Records;
-import org.nearwatch.core.record.Revision;
-import org.nearwatch.storage.Stored;
-import org.nearwatch.store.index.Contents;
+import org.nearwatch.core.plan.Plan;
 
 /**
- * Keeps an index of the searches that alert beside each copy. It reads them from the copy's
- * contents, a page at a time, and from then on hears of each change. New contents get a new index.
+ * Keeps a {@link ShardIndex} beside each copy, and all of them within their part of the heap.
+ * Former searches have the room that live ones leave. New contents get a new index.
  */
 final class AlertKeeper {
-  /** A page takes the loop a few milliseconds. */
-  private static final int PAGE_BYTES = 256 << 10;
-
-  /** Loading waits while the index is so many changes behind. */
-  private static final int MOST_UNSETTLED = 20_000;
-
-  /** A page that met damage is read again after this, since the damage may have passed. */
-  private static final long RETRY_MILLIS = 5000;
-
   /** The part of the heap that gateways let the indexes fill. */
   private static final int HEAP_PART = 3;
+
+  /** Of that room. Beyond this, the rest of the node would not fit. */
+  private static final double MOST_OVERFILL = 1.2;
 
   /** An estimate of the output takes a thousand posts through each index. */
   private static final long ESTIMATE_MILLIS = 5000;
@@ -44,32 +39,58 @@ final class AlertKeeper {
   /** Well within the time between the sampler's glances. */
   private static final long SAMPLE_MILLIS = 250;
 
+  /** Former searches are dated to within so small a part of the time for which they may be kept. */
+  private static final int MARKS = 64;
+
   private final Loop loop;
+  private final NodeSpec self;
+  private final RosterClient rosters;
   private final Map<Integer, ShardCopy> copies;
   private final AlertServer server;
   private final long roomBytes;
-  private final Map<Integer, Indexed> indexes = new TreeMap<>();
+  private final long longestKeptMillis;
+  private final Map<Integer, ShardIndex> indexes = new TreeMap<>();
   private final PostSampler sampler;
+
+  /** How far the furthest copy was at some times. */
+  private final NavigableMap<Long, Long> marks = new TreeMap<>();
+
+  private Plan plan = Plan.EMPTY;
+  private long trimmed;
+
+  /** Through where former searches have been forgotten for want of room. */
+  private long crowdedThrough;
+
   private long estimatedAtMillis = Long.MIN_VALUE / 2;
   private boolean isEstimating;
 
   /** Negative while it has no whole index to tell it by. */
   private double output = -1;
 
-  AlertKeeper(Env env, ClusterSpec cluster, Map<Integer, ShardCopy> copies, long heapBytes) {
+  AlertKeeper(
+      Env env,
+      ClusterSpec cluster,
+      NodeSpec self,
+      RosterClient rosters,
+      Map<Integer, ShardCopy> copies,
+      long heapBytes) {
+    this.self = self;
+    this.rosters = rosters;
     this.copies = copies;
     loop = env.loop();
     server = new AlertServer(env, cluster.logAddresses(), heapBytes);
     roomBytes = heapBytes / HEAP_PART;
-    sampler = new PostSampler(env, cluster.logAddresses());
+    longestKeptMillis = Erasure.of(cluster.settings()).feedMillis();
+    sampler = new PostSampler(env, cluster.logAddresses(), heapBytes);
     loop.every(SAMPLE_MILLIS, this::estimateOutput);
+    loop.every(SAMPLE_MILLIS, this::forgetTheOld);
   }
 
   /** A hash deals searches to shards, so this node's stand for all. */
   private void estimateOutput() {
     List<AlertIndex> whole =
-        indexes.values().stream().filter(each -> each.isLoaded).map(each -> each.index).toList();
-    if (whole.stream().noneMatch(AlertIndex::hasAny)) {
+        indexes.values().stream().filter(ShardIndex::isLoaded).map(each -> each.index).toList();
+    if (whole.stream().allMatch(each -> each.size() == 0)) {
       output = whole.isEmpty() ? -1 : 0;
       return;
     }
@@ -88,39 +109,130 @@ final class AlertKeeper {
     }
   }
 
-  /** Call it between ticks. */
-  void review() {
-    for (ShardCopy copy : copies.values()) {
-      Indexed old = indexes.get(copy.shard);
-      if (old == null || !old.isCurrent()) {
-        indexes.remove(copy.shard);
-        server.close(copy.shard);
-        var _ = copy.read(contents -> indexes.put(copy.shard, new Indexed(copy, contents)));
-      }
+  /**
+   * A former search goes with the feed that it would judge. Where the log keeps that for an absent
+   * node, it goes when the feed should have, since it must be erased all the same.
+   */
+  private void forgetTheOld() {
+    if (indexes.values().stream().allMatch(each -> each.isLoaded() && !each.index.hasAny())) {
+      return;
     }
-    indexes.values().forEach(Indexed::review);
+    long now = loop.nowMillis();
+    if (marks.isEmpty() || now - marks.lastKey() >= longestKeptMillis / MARKS) {
+      marks.put(now, copies.values().stream().mapToLong(ShardCopy::position).max().orElse(0));
+    }
+    var due = marks.headMap(now - longestKeptMillis, true);
+    trimmed = rosters.roster().trimmedByMostOf(plan.withRole(Role.LOG).size()).orElse(trimmed);
+    long through =
+        due.values().stream().reduce(Math.max(trimmed, plan.losses().leaptTo()), Math::max);
+    due.clear();
+    indexes.values().forEach(each -> each.forgetThrough(through));
   }
 
-  /** While a search may alert, this says so no later than it tells the log what it may trim. */
-  void report(NodeStatus.Builder status) {
-    review();
-    long searches = 0;
-    long bytes = 0;
-    boolean mayAlert = false;
-    for (Indexed each : indexes.values()) {
-      mayAlert |= !each.isLoaded || each.index.hasAny();
-      searches += each.index.size();
-      bytes += each.index.bytes();
+  /**
+   * Call it between ticks.
+   *
+   * @param overdueMillis what has expired by this time of day should be gone
+   */
+  void review(Plan latest, long overdueMillis) {
+    plan = latest;
+    for (ShardCopy copy : copies.values()) {
+      ShardIndex old = indexes.get(copy.shard);
+      if (old == null || !old.isCurrent()) {
+        begin(copy, ShardIndex.State.READING_SUBSCRIBES);
+      }
     }
+    makeRoom();
+    for (ShardIndex each : indexes.values()) {
+      each.index.setOverdueMillis(overdueMillis);
+      each.review();
+    }
+    server.review();
+  }
+
+  private void begin(ShardCopy copy, ShardIndex.State state) {
+    ShardIndex old = indexes.remove(copy.shard);
+    if (old != null) {
+      old.close();
+    }
+    server.close(copy.shard);
+    var _ =
+        copy.read(
+            contents ->
+                indexes.put(
+                    copy.shard,
+                    new ShardIndex(loop, copy, contents, server.open(copy.shard), state)));
+  }
+
+  /**
+   * The oldest former searches go first, and those that a reader here still needs last. Live ones
+   * are too many only after more losses than room was kept for, or if an earlier release took them.
+   */
+  private void makeRoom() {
+    long bytes = sum(AlertIndex::bytes);
+    long liveBytes = sum(AlertIndex::liveBytes);
+    if (liveBytes > MOST_OVERFILL * roomBytes) {
+      indexes.values().stream()
+          .filter(each -> each.index.liveBytes() > 0)
+          .map(each -> each.copy)
+          .max(Comparator.comparingInt(this::turnToServe))
+          .ifPresent(copy -> begin(copy, ShardIndex.State.CROWDED_OUT));
+    } else if (bytes > Math.max(roomBytes, liveBytes)) {
+      double share = (double) (bytes - roomBytes) / (bytes - liveBytes);
+      boolean sparesReaders = bytes <= MOST_OVERFILL * roomBytes;
+      for (ShardIndex each : indexes.values()) {
+        long through =
+            each.index.throughWhichToForget(
+                (long) Math.ceil(share * (each.index.bytes() - each.index.liveBytes())),
+                sparesReaders ? each.hindmost() : Long.MAX_VALUE);
+        each.forgetThrough(through);
+        crowdedThrough = Math.max(crowdedThrough, through);
+      }
+    }
+  }
+
+  /** Each shard counts from another holder, so that overfull nodes give up different ones. */
+  private int turnToServe(ShardCopy copy) {
+    List<String> holders = plan.shards().get(copy.shard).stores();
+    int own = holders.indexOf(self.name());
+    return own < 0 ? holders.size() : Math.floorMod(own - copy.shard, holders.size());
+  }
+
+  private long sum(ToLongFunction<AlertIndex> figure) {
+    long sum = 0;
+    for (ShardIndex each : indexes.values()) {
+      sum += figure.applyAsLong(each.index);
+    }
+    return sum;
+  }
+
+  /**
+   * While a search may alert, this says so no later than it tells the log what it may trim. Call it
+   * just after a {@link #review}.
+   */
+  void report(NodeStatus.Builder status) {
+    var all = indexes.values();
+    boolean mayAlert = all.stream().anyMatch(each -> !each.isLoaded() || each.index.hasAny());
     status.figure(Signal.ALERTING, mayAlert ? 1 : 0);
-    status.figure("alert_searches", searches).figure("alert_index_bytes", bytes);
+    status.figure("alert_searches", sum(AlertIndex::size));
+    status.figure("alert_index_bytes", sum(AlertIndex::liveBytes));
+    status.figure("alert_former_bytes", sum(each -> each.bytes() - each.liveBytes()));
+    status.figure("alert_passes", server.passes()).figure("alert_readings", server.readings());
+    status.figure(
+        Signal.ALERT_HORIZON, all.stream().mapToLong(ShardIndex::horizon).max().orElse(0));
+    status.figure(Signal.ALERT_PAST_SHORT, crowdedThrough > trimmed ? 1 : 0);
     if (output >= 0) {
       status.figure(Signal.ALERT_OUTPUT, Math.rint(output));
     }
-    status.figure("alert_passes", server.passes());
-    if (indexes.values().stream().allMatch(each -> each.isLoaded)) {
-      status.figure(Signal.ROOM_LEFT_BYTES, roomBytes - bytes);
-    } else if (indexes.values().stream().anyMatch(each -> each.hasMetDamage)) {
+    if (all.stream().anyMatch(ShardIndex::isCrowdedOut)) {
+      status.figure(Signal.ROOM_LEFT_BYTES, -1);
+      status.trouble(
+          Trouble.Harm.AT_RISK,
+          "its heap is too small for the searches that alert, so it gives no alerts for some of its"
+              + " shards: give it more heap, or end searches");
+    } else if (all.stream().allMatch(ShardIndex::isLoaded)) {
+      status.figure(Signal.ROOM_LEFT_BYTES, Math.rint(roomBytes - worstBytes()));
+    } else if (all.stream().anyMatch(ShardIndex::hasMetDamage)) {
       status.trouble(
           Trouble.Harm.AT_RISK,
           "it cannot read a search that alerts, and gives none of that shard's alerts until the"
@@ -130,85 +242,14 @@ final class AlertKeeper {
     }
   }
 
-  private final class Indexed implements Contents.SubscribeWatcher {
-    private final ShardCopy copy;
-    private final Contents contents;
-    private final ShardAlerts alerts;
-    private final AlertIndex index;
-
-    /** A leap takes subscribes away, some of them only when the copy gets round to it. */
-    private final long leaptTo;
-
-    private long loadedThrough;
-    private boolean hasSubscribes;
-    private boolean isLoaded;
-    private boolean hasMetDamage;
-
-    Indexed(ShardCopy copy, Contents contents) {
-      this.copy = copy;
-      this.contents = contents;
-      leaptTo = copy.losses().leaptTo();
-      alerts = server.open(copy.shard, copies.size());
-      index = alerts.index();
-      contents.tellOfSubscribes(this);
-      contents.hideLostSubscribes(copy.losses());
-      load();
+  /** What it would have to keep once it has taken over from a node, a host or a zone. */
+  private double worstBytes() {
+    long bytes = 0;
+    for (ShardIndex each : indexes.values()) {
+      bytes += each.index.unsettledBytes() + each.index.bytesNeededAfter(each.hindmost());
     }
-
-    boolean isCurrent() {
-      return copy.has(contents::equals) && leaptTo == copy.losses().leaptTo();
-    }
-
-    void review() {
-      alerts.review(copy.position(), isLoaded && copy.isLive());
-    }
-
-    private void load() {
-      if (!isCurrent()) {
-        return;
-      } else if (index.unsettled() > MOST_UNSETTLED) {
-        loop.schedule(1, this::load);
-        return;
-      }
-      boolean wasRead = copy.read(_ -> loadPage());
-      hasMetDamage = !wasRead;
-      review();
-      if (!isLoaded) {
-        loop.schedule(wasRead ? 0 : RETRY_MILLIS, this::load);
-      }
-    }
-
-    /** First the subscribes, and then the revisions. A page has each search as it is just then. */
-    private void loadPage() throws IOException {
-      int[] bytes = {0};
-      Predicate<Stored> add =
-          each -> {
-            index.add(each.position(), each.record());
-            loadedThrough = each.position();
-            bytes[0] += each.record().length;
-            return bytes[0] < PAGE_BYTES;
-          };
-      if (!hasSubscribes && contents.visitAlerting(loadedThrough, add)) {
-        hasSubscribes = true;
-        loadedThrough = 0;
-      }
-      isLoaded = hasSubscribes && contents.visitAlertingRevisions(loadedThrough, add);
-    }
-
-    @Override
-    public void added(long position, byte[] record) {
-      if (Revision.alerts(record)) {
-        index.add(position, record);
-      } else if (record[0] == Records.REVISE) {
-        removed(Records.target(record, 0));
-      }
-    }
-
-    @Override
-    public void removed(long position) {
-      if (index.hasAny()) {
-        index.remove(position);
-      }
-    }
+    return bytes == 0
+        ? 0
+        : bytes * Math.max(1, (double) Inheritance.mostShards(plan, self) / indexes.size());
   }
 }

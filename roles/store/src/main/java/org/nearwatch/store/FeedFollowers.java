@@ -185,8 +185,8 @@ final class FeedFollowers {
           changes.change(
               Sharding.ofSubscribe(Records.target(data, at), count),
               BlindExpiry.is(data, at, length)
-                  ? contents -> contents.removeSubscribe(Records.target(data, at))
-                  : contents -> contents.unsubscribe(Records.key(data, at, position)));
+                  ? contents -> contents.removeSubscribe(Records.target(data, at), position)
+                  : contents -> contents.unsubscribe(Records.key(data, at, position), position));
       case Records.REVISE ->
           changes.change(
               Sharding.ofSubscribe(Records.target(data, at), count),

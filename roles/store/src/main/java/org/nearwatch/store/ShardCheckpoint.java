@@ -11,7 +11,6 @@ import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.History;
 import org.nearwatch.replica.MarkFile;
 import org.nearwatch.replica.Space;
-import org.nearwatch.store.index.Blanks;
 import org.nearwatch.store.index.DamagedSegments;
 import org.nearwatch.store.index.Image;
 
@@ -88,17 +87,24 @@ record ShardCheckpoint(
         shard, in.varlong(), in.i32(), LeapTrail.read(in), Ancestry.read(in), Image.read(in));
   }
 
+  /** For a file, or a message that has nothing else. */
+  WireWriter writeAll(WireWriter out) {
+    image.writeRest(write(out));
+    return out;
+  }
+
+  static ShardCheckpoint readAll(int shard, WireReader in) {
+    ShardCheckpoint read = read(shard, in);
+    return read.with(read.image.withRest(in));
+  }
+
   /**
    * Replaces the file, after making the names of its segments durable. It blocks. The file has its
    * frame twice, since the segments are of no use without it, and no other node has the same.
    */
   void save(Disk disk, String name) throws IOException {
     disk.syncNames();
-    WireWriter content = write(new WireWriter());
-    if (image.blanks().areAny()) {
-      image.blanks().write(content);
-    }
-    WireWriter frame = MarkFile.frame(FORMAT, content);
+    WireWriter frame = MarkFile.frame(FORMAT, writeAll(new WireWriter()));
     Space.write(disk, name, frame.toBytes(), frame.array(), frame.size(), Space.Margin.NONE);
   }
 
@@ -107,8 +113,7 @@ record ShardCheckpoint(
     try (DiskFile file = disk.open(name)) {
       WireReader in = TwinFrames.read(file);
       FORMAT.expect(in);
-      ShardCheckpoint read = read(shard, in);
-      return in.hasMore() ? read.with(read.image.with(Blanks.read(in))) : read;
+      return readAll(shard, in);
     } catch (MalformedException e) {
       throw new IOException(name + " is damaged: " + e.getMessage(), e);
     }

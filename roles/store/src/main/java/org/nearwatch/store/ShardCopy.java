@@ -231,6 +231,9 @@ final class ShardCopy {
         later.stream().mapToLong(ShardCheckpoint::position).reduce(durable.position(), Math::max);
     begin(mended, contents, Math.max(promisedPosition, furthest));
     unproven.addAll(later);
+    if (furthest > mended.position() && !later.isEmpty()) {
+      contents.formerSearches().distrustThrough(furthest, level());
+    }
     return true;
   }
 

@@ -97,7 +97,7 @@ final class ShardDownload extends Download {
       head.raw(in.array(), in.offset(), in.remaining());
       onChunk();
       if (head.size() == headBytes) {
-        onCheckpoint(ShardCheckpoint.read(copy.shard, new WireReader(head.toBytes())));
+        onCheckpoint(ShardCheckpoint.readAll(copy.shard, new WireReader(head.toBytes())));
       }
     } else if (kind == Message.STATE) {
       chunks.add(Arrays.copyOfRange(in.array(), in.offset(), in.offset() + in.remaining()));

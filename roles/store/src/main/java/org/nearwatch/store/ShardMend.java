@@ -332,7 +332,15 @@ final class ShardMend {
       end();
       return;
     }
-    Image image = new Image(0, 0, from.image().superseded(), List.copyOf(parts), 0, blanks);
+    Image image =
+        new Image(
+            0,
+            0,
+            from.image().superseded(),
+            List.copyOf(parts),
+            0,
+            blanks,
+            from.image().formerSearches());
     chore(
         () -> open(image),
         contents -> {

@@ -31,7 +31,7 @@ final class ShardUpload implements Lender.Upload {
     this.env = env;
     this.link = link;
     this.copy = copy;
-    WireWriter head = checkpoint.write(new WireWriter());
+    WireWriter head = checkpoint.writeAll(new WireWriter());
     chunks = new ChunkSender(link, head.array(), head.size());
     files = checkpoint.image().files();
     scars = copy.scars();

@@ -48,7 +48,6 @@ public final class StoreNode implements Node {
   private final Reworder reworder;
   private final SortedMap<Integer, ShardCopy> copies = new TreeMap<>();
   private final StoreServer server;
-  private final AlertKeeper alerts;
   private final RosterClient rosters;
 
   /** Null until the disk has been read, and there is a plan. */
@@ -75,7 +74,6 @@ public final class StoreNode implements Node {
     server =
         new StoreServer(
             env, copies, () -> parts == null ? Long.MIN_VALUE : parts.sweeper.overdueMillis());
-    alerts = new AlertKeeper(env, cluster, copies, RoleHeap.bytes(Role.STORE));
     rosters = new RosterClient(env, cluster);
     reworder = new Reworder(env, cluster.logAddresses(), rosters, copies, speller);
     env.network().serve(Testimony.SERVICE, _ -> new Witness(env, copies));
@@ -128,7 +126,8 @@ public final class StoreNode implements Node {
       parts.shards.report(status);
       parts.sweeper.report(status);
       reworder.report(status);
-      alerts.report(status);
+      parts.reviewAlerts();
+      parts.alerts.report(status);
       parts.erasure.report(status, copies.values());
     }
   }
@@ -137,6 +136,7 @@ public final class StoreNode implements Node {
     final Workshop shop;
     final Shards shards;
     final Sweeper sweeper;
+    final AlertKeeper alerts;
     final ErasureWatch erasure;
     private final PlanFollower follower;
     private final FeedReader probe;
@@ -157,6 +157,7 @@ public final class StoreNode implements Node {
               shop, cluster.logAddresses(), rosters, self, found.files(), copies, this::onProgress);
       follower.onHistory(this::onHistory);
       sweeper = new Sweeper(env, cluster, rosters, self);
+      alerts = new AlertKeeper(env, cluster, self, rosters, copies, shop.sizes.heapBytes());
       erasure = new ErasureWatch(shop);
       probe = FeedReader.ofOutlines(env, cluster.logAddresses(), FeedReader.NEWEST, this);
       env.loop().every(REVIEW_MILLIS, this::review);
@@ -179,8 +180,12 @@ public final class StoreNode implements Node {
 
     private void onProgress() {
       server.review();
-      alerts.review();
+      reviewAlerts();
       sweeper.review(shards.plan(), copies.values());
+    }
+
+    void reviewAlerts() {
+      alerts.review(shards.plan(), sweeper.overdueMillis());
     }
 
     private void eachSecond() {

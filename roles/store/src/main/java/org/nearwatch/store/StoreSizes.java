@@ -1,5 +1,8 @@
 package org.nearwatch.store;
 
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.RoleHeap;
+
 /**
  * How a store node divides its heap, and how long it keeps what has been removed.
  *
@@ -10,13 +13,15 @@ package org.nearwatch.store;
  *     up
  * @param keepFewRemovedMillis the same while they are few, so that the past reaches back to a
  *     reader who resumes after a sleep. See journal/reading-sleepers.md
+ * @param heapBytes all of it, of which alerts take their parts
  */
 public record StoreSizes(
     long tailBytes,
     long tailsBytes,
     long largestSegmentBytes,
     long keepRemovedMillis,
-    long keepFewRemovedMillis) {
+    long keepFewRemovedMillis,
+    long heapBytes) {
   private static final long KEEP_REMOVED_MILLIS = 60_000;
 
   private static final long KEEP_FEW_REMOVED_MILLIS = 6 * 3_600_000;
@@ -31,7 +36,13 @@ public record StoreSizes(
 
   /** With tails that do not grow, and one time for removed records, however few. */
   public StoreSizes(long tailBytes, long largestSegmentBytes, long keepRemovedMillis) {
-    this(tailBytes, 0, largestSegmentBytes, keepRemovedMillis, keepRemovedMillis);
+    this(
+        tailBytes,
+        0,
+        largestSegmentBytes,
+        keepRemovedMillis,
+        keepRemovedMillis,
+        RoleHeap.bytes(Role.STORE));
   }
 
   /** One of so many copies is checkpointed once this much is on the heap alone. */
@@ -52,6 +63,7 @@ public record StoreSizes(
         tailsBytes,
         Math.min(1 << 30, heapBytes / 8 * 5 / 2),
         KEEP_REMOVED_MILLIS,
-        KEEP_FEW_REMOVED_MILLIS);
+        KEEP_FEW_REMOVED_MILLIS,
+        heapBytes);
   }
 }

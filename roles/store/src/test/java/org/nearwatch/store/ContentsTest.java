@@ -252,7 +252,7 @@ class ContentsTest {
         checkpoint();
       }
       if (position % 10 == 0) {
-        contents.unsubscribe(Records.key(record, 0, position));
+        contents.unsubscribe(Records.key(record, 0, position), position);
       } else if (lane == 1
           && degrees.has(latE7)
           && degrees.has(lonE7)
@@ -300,8 +300,8 @@ class ContentsTest {
         checkpoint();
       }
     }
-    contents.unsubscribe(new SubscriptionKey(4, -3, 3, 0, 0));
-    contents.unsubscribe(new SubscriptionKey(7, 0, 0, 0, 0));
+    contents.unsubscribe(new SubscriptionKey(4, -3, 3, 0, 0), 1000);
+    contents.unsubscribe(new SubscriptionKey(7, 0, 0, 0, 0), 1001);
     contents.removePost(10, ++position);
     annas.remove(4L);
 

@@ -1,13 +1,11 @@
 package org.nearwatch.store;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -15,22 +13,15 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.nearwatch.alerts.client.AlertClient;
-import org.nearwatch.alerts.client.AlertSink;
-import org.nearwatch.alerts.client.AlertStream;
-import org.nearwatch.alerts.protocol.AlertFrame;
-import org.nearwatch.changes.protocol.Part;
 import org.nearwatch.core.cluster.Setting;
-import org.nearwatch.core.io.Address;
-import org.nearwatch.core.io.Env;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Revision;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
-import org.nearwatch.core.record.Tags;
 import org.nearwatch.feed.Edit;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
+import org.nearwatch.store.AlertDesk.Reader;
 import org.nearwatch.testkit.KnownBug;
 
 /** Damage to the searches that alert may hold a reader up, but never hides an alert from it. */
@@ -42,20 +33,10 @@ class DamagedSearchesTest {
       new Rig(
           1, Rig.SETTINGS.with(Setting.ALERT_RETENTION_SECONDS, RETENTION_SECONDS), _ -> {}, "a");
   private final SortedMap<Long, SubscriptionKey> searches = new TreeMap<>();
-  private final Env gateway = rig.world.node(new Address("gateway", 1)).boot();
-  private final AlertClient client =
-      new AlertClient(gateway, new AtomicInteger(), () -> 0, 1 << 30);
+  private final AlertDesk desk = new AlertDesk(rig);
 
   DamagedSearchesTest() {
     rig.awaitWhole();
-    gateway
-        .loop()
-        .every(
-            50,
-            () -> {
-              client.follow(rig.plan());
-              client.feedEnded(rig.committed);
-            });
   }
 
   /** The greater number takes each shard several pages to read. */
@@ -65,7 +46,7 @@ class DamagedSearchesTest {
     subscribe(count);
     restart();
 
-    assertThat(postAndRead().alerted).containsExactlyInAnyOrderElementsOf(searches.keySet());
+    assertThat(postAndRead().alerted()).containsExactlyInAnyOrderElementsOf(searches.keySet());
   }
 
   @Test
@@ -75,7 +56,7 @@ class DamagedSearchesTest {
   void aSearchThatNoNodeCanReadKeepsNoOtherFromAlerting() {
     long lost = damageOneSearch();
 
-    assertThat(postAndRead().alerted)
+    assertThat(postAndRead().alerted())
         .as("the other searches that alerted")
         .containsAll(searches.keySet().stream().filter(each -> each != lost).toList());
   }
@@ -135,13 +116,13 @@ class DamagedSearchesTest {
   void meanwhileNoProgressComesAndOnceItIsUnsubscribedNoAlertIsMissing() {
     long lost = damageOneSearch();
     Reader reader = postAndRead();
-    assertThat(reader.progress).isLessThan(reader.post);
+    assertThat(reader.progress).isLessThanOrEqualTo(reader.after);
     rig.awaitProblem("it cannot read a search that alerts");
 
     unsubscribe(List.of(lost));
 
-    rig.await("the progress", () -> reader.progress >= reader.post);
-    assertThat(reader.alerted).containsExactlyInAnyOrderElementsOf(searches.keySet());
+    rig.await("the progress", () -> reader.progress > reader.after);
+    assertThat(reader.alerted()).containsExactlyInAnyOrderElementsOf(searches.keySet());
   }
 
   @Test
@@ -149,6 +130,7 @@ class DamagedSearchesTest {
     long lost = damageOneSearch();
     List<String> before = rig.segments("s0");
     unsubscribe(searches.keySet().stream().filter(each -> each != lost).toList());
+    forgetFeedThrough(rig.committed);
     rig.world.runFor(2 * Rig.SMALL.keepRemovedMillis() + 10_000);
     assertThat(rig.segments("s0")).doesNotContainAnyElementsOf(before);
     restart();
@@ -156,10 +138,10 @@ class DamagedSearchesTest {
     rig.awaitWhole();
 
     Reader reader = postAndRead();
-    assertThat(reader.progress).isLessThan(reader.post);
+    assertThat(reader.progress).isLessThanOrEqualTo(reader.after);
 
     unsubscribe(List.of(lost));
-    rig.await("the progress", () -> reader.progress >= reader.post);
+    rig.await("the progress", () -> reader.progress > reader.after);
   }
 
   @Test
@@ -175,8 +157,8 @@ class DamagedSearchesTest {
     rig.machine("s0").kill();
     Reader reader = postAndRead();
     unsubscribe(List.of(lost));
-    rig.await("the progress", () -> reader.progress >= reader.post);
-    assertThat(reader.alerted).containsExactlyInAnyOrderElementsOf(searches.keySet());
+    rig.await("the progress", () -> reader.progress > reader.after);
+    assertThat(reader.alerted()).containsExactlyInAnyOrderElementsOf(searches.keySet());
   }
 
   /** From the records, through the rows and the tables, to the last line. */
@@ -190,7 +172,7 @@ class DamagedSearchesTest {
 
     Reader reader = postAndRead();
 
-    assertThat(reader.progress < reader.post || reader.alerted.containsAll(searches.keySet()))
+    assertThat(reader.progress <= reader.after || reader.alerted().containsAll(searches.keySet()))
         .isTrue();
   }
 
@@ -242,18 +224,7 @@ class DamagedSearchesTest {
   }
 
   private static byte[] search(int number) {
-    byte[] none = {};
-    var facts =
-        new SubscribeFacts(
-            0,
-            false,
-            Double.POSITIVE_INFINITY,
-            1,
-            new int[0],
-            none,
-            none,
-            Tags.NONE.with(Tags.Tag.ALERT, none));
-    return Records.subscribe(number, 0, 0, "red".getBytes(UTF_8), facts, new byte[600]);
+    return AlertDesk.search(number, "red", AlertDesk.ALERTING, 600);
   }
 
   private void unsubscribe(List<Long> positions) {
@@ -270,55 +241,9 @@ class DamagedSearchesTest {
   }
 
   private Reader postAndRead() {
-    byte[] post = Records.post(0, 0, "red".getBytes(UTF_8), new byte[1]);
-    var reader = new Reader(rig.log.append(List.of(new Write(post, null))).getFirst().position());
-    reader.open();
+    Reader reader = desk.readAfter(desk.post("red") - 1);
     rig.world.runFor(30_000);
+    assertThat(reader.oldest).isZero();
     return reader;
-  }
-
-  /** Reads the alerts for one post, and comes back whenever it is refused. */
-  private final class Reader implements AlertSink {
-    final long post;
-    final List<Long> alerted = new ArrayList<>();
-    long progress;
-
-    Reader(long post) {
-      this.post = post;
-    }
-
-    void open() {
-      gateway.loop().schedule(100, () -> client.open(post - 1, Part.WHOLE, this));
-    }
-
-    @Override
-    public void started(AlertStream stream) {}
-
-    @Override
-    public void alerts(List<AlertFrame.Event> events, Runnable taken) {
-      events.forEach(event -> event.alerts().forEach(each -> alerted.add(each.key().position())));
-      gateway.loop().execute(taken);
-    }
-
-    @Override
-    public void progress(long position, Runnable taken) {
-      progress = position;
-      gateway.loop().execute(taken);
-    }
-
-    @Override
-    public void refused(String reason) {
-      open();
-    }
-
-    @Override
-    public void busy(String reason) {
-      throw new AssertionError(reason);
-    }
-
-    @Override
-    public void gone(long oldest) {
-      throw new AssertionError("the feed is kept only after " + oldest);
-    }
   }
 }

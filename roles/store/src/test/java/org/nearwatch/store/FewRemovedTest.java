@@ -23,7 +23,8 @@ class FewRemovedTest {
       new Rig(
           1,
           Rig.SETTINGS.with(Setting.ERASE_SECONDS, 16 * STEP_MILLIS / 1000),
-          each -> each.sizes = new StoreSizes(16 << 10, 0, 1 << 20, KEEP_MILLIS, 3_600_000),
+          each ->
+              each.sizes = new StoreSizes(16 << 10, 0, 1 << 20, KEEP_MILLIS, 3_600_000, 1 << 30),
           "a");
 
   private final List<Long> posts;

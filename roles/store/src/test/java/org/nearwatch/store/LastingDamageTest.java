@@ -488,7 +488,7 @@ class LastingDamageTest {
     assertThat(result.leftOut().isEmpty()).isTrue();
     Contents contents = contentsOf(disk);
     for (int position = 1; position <= 40; position++) {
-      contents.unsubscribe(Records.key(search(position, "bike"), 0, position));
+      contents.unsubscribe(Records.key(search(position, "bike"), 0, position), 1 << 20);
     }
     assertThat(contents.digest()).as("what is left once all have ended").isZero();
   }

@@ -6,8 +6,11 @@ import static org.nearwatch.sim.Promise.NO_ALERT_IS_MISSED;
 import static org.nearwatch.sim.Promise.POSITIONS_NEVER_GO_BACK;
 
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.nearwatch.alerts.client.AlertSink;
 import org.nearwatch.alerts.client.AlertStream;
@@ -18,9 +21,11 @@ import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.RecordKind;
+import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.delivery.SharedPost;
 import org.nearwatch.gateway.GatewayNode;
+import org.nearwatch.store.index.FormerSearches;
 
 /**
  * A backend that follows one part of the alerts, and holds each event to the brute force. It
@@ -37,6 +42,7 @@ final class AlertReader {
   private final Dice dice;
   private final Part part;
   private final List<Subscription> own = new ArrayList<>();
+  private final Map<Long, Long> storedAtMillis = new HashMap<>();
   private Connection connection;
   private boolean fickle = true;
   private long stored;
@@ -51,9 +57,9 @@ final class AlertReader {
     feed.onWrite(
         (record, position) -> {
           if (RecordKind.SUBSCRIBE.isAt(record, 0) && part.has(position)) {
-
             own.add(feed.subscription(position));
           }
+          storedAtMillis.put(position, feed.wallMillis());
         });
     connection = new Connection();
     cluster.world.after(LOOK_MILLIS, this::look);
@@ -163,7 +169,7 @@ final class AlertReader {
           own.contains(search)
               && search.key.equals(alert.key())
               && search.searchAt(post).alerts()
-              && search.searchesFrom(post).stream()
+              && judgesOf(search, post).stream()
                   .anyMatch(
                       each ->
                           alert.reason() == callFor(search, each, post)
@@ -179,18 +185,31 @@ final class AlertReader {
       POSITIONS_NEVER_GO_BACK.require(
           at >= position && at <= feed.end(), () -> at + " came after " + position);
       for (Subscription search : own) {
-        for (long post = position + 1; post <= at && !search.hasEndedBy(feed.end()); post++) {
+        for (long post = position + 1;
+            post <= at && (isExact() || !search.hasEndedBy(feed.end()));
+            post++) {
           var owed = new Identity(search.key.position(), post);
           NO_ALERT_IS_MISSED.require(
               sent.contains(owed)
-                  || search.searchesFrom(post).stream()
-                      .anyMatch(each -> callFor(search, each, owed.post()) == null),
+                  || judgesOf(search, post).stream()
+                      .anyMatch(each -> callFor(search, each, owed.post()) == null)
+                  || storedAtMillis.get(post) - PostFacts.OVERDUE_MILLIS
+                      > SubscribeFacts.expiresAtMillis(search.searchAt(post).record, 0),
               () -> owed + " was not sent by " + at);
         }
       }
       position = at;
       stored = closed ? stored : at;
       read(taken);
+    }
+
+    /** Whether each post is judged by the search of its time, and not by any later one. */
+    private boolean isExact() {
+      return feed.plan().level() >= FormerSearches.LEVEL;
+    }
+
+    private Collection<Search> judgesOf(Subscription search, long post) {
+      return isExact() ? List.of(search.searchAt(post)) : search.searchesFrom(post);
     }
 
     private Alert.Reason callFor(Subscription search, Search version, long at) {

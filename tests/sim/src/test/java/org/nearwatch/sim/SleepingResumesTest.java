@@ -82,7 +82,7 @@ class SleepingResumesTest {
 
   @Test
   void norALongOneInWhichFewPostsLeft() {
-    bazaar.cluster.restartStores(new StoreSizes(16 << 10, 0, 1 << 20, 1000, 600_000));
+    bazaar.cluster.restartStores(new StoreSizes(16 << 10, 0, 1 << 20, 1000, 600_000, 1 << 30));
     bazaar.heal();
     bazaar.write(Bazaar.each(1001, 1400, Bazaar::lamp));
     bazaar.world.runFor(3000);

@@ -61,7 +61,10 @@ class UnreadablePostsTest {
       failsWith = "[the first read after the withdrawal]")
   void aSleeperCanBeReadOnceItIsWithdrawn() throws IOException {
     begin(600);
-    spoilUnread(lamp());
+    // No other lamp may be in the block that goes bad, or the wake could go on needing that one.
+    String margin = " ".repeat(BLOCK_BYTES);
+    byte[] body = Traffic.bodyWithId("0", (margin + SPOILT + margin).getBytes(UTF_8));
+    spoilUnread(Records.post(0, 0, "lamp".getBytes(UTF_8), body));
     var _ = bazaar.read(search, GatewayNode.NEWEST);
 
     bazaar.write(Bazaar.withdrawal(0));

@@ -4,16 +4,20 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.nearwatch.core.geo.Box;
+import org.nearwatch.core.record.PostFacts;
 
 /**
- * The searches of one shard that alert, by term and place. It is made from the shard's subscribes,
- * and is never saved.
+ * The searches of one shard that alert, by term and place, with their <em>former</em> versions. It
+ * is made from the shard's records, and is never saved.
  *
  * <p>The node's loop only notes changes, and never waits for the lock. Other threads {@link
  * #settle} them, and search.
@@ -22,15 +26,42 @@ public final class AlertIndex {
   /** A search's place in a map that has just doubled. */
   private static final int MAP_BYTES = 32;
 
-  private final Queue<Runnable> changes = new ConcurrentLinkedQueue<>();
-  private final AtomicInteger unsettled = new AtomicInteger();
+  /** A former version's place in its map, and in the lists of its shard and of two checkpoints. */
+  private static final int FORMER_BYTES = 128;
+
+  /** A change's objects. */
+  private static final int CHANGE_BYTES = 96;
+
+  private record Change(int bytes, Runnable task) {}
+
+  /** {@code mostBytes} would be freed with it if it shared no term. */
+  private record Former(AlertSearch search, int mostBytes) {}
+
+  private final Queue<Change> changes = new ConcurrentLinkedQueue<>();
+  private final AtomicLong unsettledBytes = new AtomicLong();
   private final ReadWriteLock lock = new ReentrantReadWriteLock();
   private final Long2ObjectOpenHashMap<AlertSearch> byPosition = new Long2ObjectOpenHashMap<>();
   private final Int2ObjectOpenHashMap<SearchTree> byTerm = new Int2ObjectOpenHashMap<>();
-  private long searchBytes;
-  private long filed;
-  private volatile int size;
-  private volatile long bytes;
+
+  /** By where they ended. The loop reads it too. */
+  private final NavigableMap<Long, Former> formers = new ConcurrentSkipListMap<>();
+
+  private long serials;
+  private int filed;
+  private long allBytes;
+  private long liveBytes;
+  private volatile Extent extent = new Extent(0, 0, 0, 0, 0);
+
+  private volatile long overdueMillis = Long.MAX_VALUE;
+
+  /** The loop's. */
+  private long forgottenThrough;
+
+  /** The last position that has been forgotten in force. */
+  private long droppedThrough;
+
+  /** As of the last time that it was settled. */
+  private record Extent(int size, int versions, long bytes, long liveBytes, long droppedThrough) {}
 
   /** The most that a subscribe with so many spellings adds to the {@link #bytes}. */
   public static long mostBytesOf(byte[] subscribe, int spellings) {
@@ -38,91 +69,229 @@ public final class AlertIndex {
     return MAP_BYTES + AlertSearch.HEAD_BYTES + subscribe.length + (long) eachSpelling * spellings;
   }
 
-  /**
-   * Notes a subscribe or a revision that alerts, in the place of any other version. No post meets
-   * the index between the two. The array is kept.
-   */
+  /** Notes a subscribe or a revision that alerts, whose former versions it is not told of. */
   public void add(long position, byte[] record) {
-    note(() -> file(new AlertSearch(++filed, position, record)));
+    add(position, record, /* standsAlone= */ true);
   }
 
-  /** Notes that a subscription has ended or no longer alerts, whether it did or not. */
+  /**
+   * Notes one in the place of any other live version. No post meets the index between the two. The
+   * array is kept.
+   *
+   * @param standsAlone whether it must judge in place of the versions before it
+   */
+  public void add(long position, byte[] record, boolean standsAlone) {
+    note(
+        record.length,
+        () -> {
+          var search = new AlertSearch(++serials, position, record, standsAlone);
+          unfileLive(search.position);
+          file(search);
+          byPosition.put(search.position, search);
+          countLive(search, 1);
+        });
+  }
+
+  /** Notes a version that ended at a position, whether it has it or not. */
+  public void addFormer(long position, byte[] record, boolean standsAlone, long until) {
+    note(
+        record.length,
+        () -> {
+          if (!formers.containsKey(until)) {
+            var search = new AlertSearch(++serials, position, record, standsAlone);
+            file(search);
+            keepFormer(search, until);
+          }
+        });
+  }
+
+  /** Notes that a subscription's version has become a former one, if it has that. */
+  public void retire(long position, long until) {
+    note(
+        0,
+        () -> {
+          AlertSearch search = byPosition.remove(position);
+          if (search != null) {
+            countLive(search, -1);
+            keepFormer(search, until);
+          }
+        });
+  }
+
+  /** Notes that a subscription has no live version that alerts, whether it had one or not. */
   public void remove(long position) {
-    note(() -> unfile(position));
+    note(0, () -> unfileLive(position));
   }
 
-  private void note(Runnable change) {
-    unsettled.incrementAndGet();
-    changes.add(change);
+  /** Notes that the versions which ended by a position are needed no more. */
+  public void forgetThrough(long position) {
+    if (position > forgottenThrough) {
+      forgottenThrough = position;
+      note(0, () -> dropThrough(position));
+    }
   }
 
-  /** How many changes have been noted, and are not in force yet. */
-  public int unsettled() {
-    return unsettled.get();
+  private void note(int bytes, Runnable change) {
+    unsettledBytes.addAndGet(CHANGE_BYTES + bytes);
+    changes.add(new Change(CHANGE_BYTES + bytes, change));
   }
 
-  /** Whether it has a search, or may have once it is settled. */
+  /**
+   * Sets the time of day by which expired searches should be gone just now. One that expires later
+   * is not passed over on the word of the log's clock alone.
+   */
+  public void setOverdueMillis(long millis) {
+    overdueMillis = millis;
+  }
+
+  /** The same as it was when a post came. */
+  long overdueMillisAt(FedPost fed) {
+    return Math.min(overdueMillis, fed.wallMillis() - PostFacts.OVERDUE_MILLIS);
+  }
+
+  /** The heap of the changes that have been noted, and are not in force yet. */
+  public long unsettledBytes() {
+    return unsettledBytes.get();
+  }
+
+  /** Whether it has a live or a former search, or may have once it is settled. */
   public boolean hasAny() {
-    return unsettled.get() > 0 || size > 0;
+    return unsettledBytes.get() > 0 || bytes() > 0;
   }
 
+  /** How many searches are live. */
   public int size() {
-    return size;
+    return extent.size;
+  }
+
+  /** Those, and the former versions. */
+  public int versions() {
+    return extent.versions;
   }
 
   /** The heap that it takes. */
   public long bytes() {
-    return bytes;
+    return extent.bytes;
+  }
+
+  /** What it would take if it forgot all former versions. */
+  public long liveBytes() {
+    return extent.liveBytes;
+  }
+
+  /** The same for only those that ended by a position, erring high. */
+  public long bytesNeededAfter(long position) {
+    Extent now = extent;
+    long more =
+        formers.tailMap(position, false).values().stream().mapToLong(Former::mostBytes).sum();
+    return Math.min(now.bytes, now.liveBytes + more);
+  }
+
+  /**
+   * Through where to forget to free up to so much, and no further than a position. It is 0 until
+   * the last that were forgotten have been counted.
+   */
+  public long throughWhichToForget(long bytes, long furthest) {
+    long through = 0;
+    long left = extent.droppedThrough == forgottenThrough ? bytes : 0;
+    for (var each = formers.headMap(furthest, true).entrySet().iterator();
+        left > 0 && each.hasNext(); ) {
+      Map.Entry<Long, Former> next = each.next();
+      through = next.getKey();
+      left -= next.getValue().mostBytes;
+    }
+    return through;
   }
 
   /** Puts all changes in force that were noted before the call. It blocks. */
   public void settle() {
-    if (unsettled.get() == 0) {
+    if (unsettledBytes.get() == 0) {
       return;
     }
     lock.writeLock().lock();
     try {
-      int done = 0;
-      for (Runnable change = changes.poll(); change != null; change = changes.poll(), done++) {
-        change.run();
+      // Changes may come for as long as it works, so each is counted as it is done.
+      for (Change change = changes.poll(); change != null; change = changes.poll()) {
+        change.task.run();
+        extent = new Extent(byPosition.size(), filed, allBytes, liveBytes, droppedThrough);
+        unsettledBytes.addAndGet(-change.bytes);
       }
-      size = byPosition.size();
-      bytes = searchBytes + (long) SearchTree.BYTES * byTerm.size();
-      unsettled.addAndGet(-done);
     } finally {
       lock.writeLock().unlock();
     }
   }
 
   private void file(AlertSearch search) {
-    unfile(search.position);
-    byPosition.put(search.position, search);
-    searchBytes += MAP_BYTES + search.heapBytes();
+    filed++;
+    allBytes += MAP_BYTES + search.heapBytes();
     for (int term : search.terms()) {
+      allBytes += SearchTree.ENTRY_BYTES + (byTerm.containsKey(term) ? 0 : SearchTree.BYTES);
       byTerm.computeIfAbsent(term, _ -> new SearchTree()).add(search);
-      searchBytes += SearchTree.ENTRY_BYTES;
     }
   }
 
-  private void unfile(long position) {
-    AlertSearch search = byPosition.remove(position);
-    if (search == null) {
-      return;
-    }
-    searchBytes -= MAP_BYTES + search.heapBytes();
+  private void unfile(AlertSearch search) {
+    filed--;
+    allBytes -= MAP_BYTES + search.heapBytes();
     for (int term : search.terms()) {
       SearchTree tree = byTerm.get(term);
       tree.remove(search);
-      searchBytes -= SearchTree.ENTRY_BYTES;
+      allBytes -= SearchTree.ENTRY_BYTES;
       if (tree.isEmpty()) {
         byTerm.remove(term);
+        allBytes -= SearchTree.BYTES;
       }
     }
   }
 
-  /** Adds the searches that may match a post with these terms, some more than once. It blocks. */
-  void collect(
-      IntList terms, int latE7, int lonE7, SearchTree.TreeWalk walk, List<AlertSearch> into) {
+  /** The change is 1 or -1, for a search that is filed. */
+  private void countLive(AlertSearch search, int change) {
+    long bytes = (long) MAP_BYTES + search.heapBytes();
+    for (int term : search.terms()) {
+      SearchTree tree = byTerm.get(term);
+      boolean isAlone = tree.live == (change > 0 ? 0 : 1);
+      tree.live += change;
+      bytes += SearchTree.ENTRY_BYTES + (isAlone ? SearchTree.BYTES : 0);
+    }
+    liveBytes += change * bytes;
+  }
+
+  private void unfileLive(long position) {
+    AlertSearch search = byPosition.remove(position);
+    if (search != null) {
+      countLive(search, -1);
+      unfile(search);
+    }
+  }
+
+  private void keepFormer(AlertSearch search, long until) {
+    search.until = until;
+    int termBytes = (SearchTree.BYTES + SearchTree.ENTRY_BYTES) * search.terms().size();
+    formers.put(
+        until, new Former(search, FORMER_BYTES + MAP_BYTES + search.heapBytes() + termBytes));
+    allBytes += FORMER_BYTES;
+    dropThrough(droppedThrough);
+  }
+
+  private void dropThrough(long position) {
+    droppedThrough = position;
+    while (!formers.isEmpty() && formers.firstKey() <= position) {
+      unfile(formers.pollFirstEntry().getValue().search);
+      allBytes -= FORMER_BYTES;
+    }
+  }
+
+  /**
+   * Adds the searches that may match a post with these terms, some more than once. It says false if
+   * it has given up, which takes over half of {@code most}. It blocks.
+   */
+  boolean collect(
+      IntList terms,
+      int latE7,
+      int lonE7,
+      SearchTree.TreeWalk walk,
+      int most,
+      List<AlertSearch> into) {
     int row = Box.row(latE7);
     int column = Box.column(lonE7);
     lock.readLock().lock();
@@ -133,7 +302,7 @@ public final class AlertIndex {
           walk.push(tree);
         }
       }
-      walk.collect(row, column, into);
+      return walk.collect(row, column, filed, most, into);
     } finally {
       lock.readLock().unlock();
     }

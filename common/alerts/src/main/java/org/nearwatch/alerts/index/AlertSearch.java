@@ -24,8 +24,8 @@ import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
 /**
- * One search that alerts, and the exact test of a post against it. Immutable. Its bytes are in the
- * order in which a test reads them:
+ * One search that alerts, and the exact test of a post against it. Only its end is set later. Its
+ * bytes are in the order in which a test reads them:
  *
  * <pre>
  *   a {@link Where}  count:1  each demand  none  the name of drop  its {@link Alert#addressee}
@@ -39,13 +39,26 @@ final class AlertSearch {
       (one, other) -> Long.compare(one.serial, other.serial);
 
   /** This object, and its array's head. */
-  static final int HEAD_BYTES = 96 + 20;
+  static final int HEAD_BYTES = 112 + 20;
+
+  private static final long LIVE = Long.MAX_VALUE;
+
+  private static final Comparator<AlertSearch> BY_POSITION =
+      (one, other) ->
+          one.position == other.position
+              ? Long.compare(one.serial, other.serial)
+              : Long.compare(one.position, other.position);
 
   /** Its subscription's. */
   final long position;
 
   /** Only later posts alert it. */
-  final long after;
+  private final long after;
+
+  /** Where it was changed or ended. Only earlier posts alert it. */
+  volatile long until = LIVE;
+
+  private final long expiresAtMillis;
 
   /** Rises in the order in which an index files its searches. */
   final long serial;
@@ -60,14 +73,19 @@ final class AlertSearch {
   private final int dropAt;
   private final int addresseeAt;
 
-  /** Takes the subscribe or the revision at a position. */
-  AlertSearch(long serial, long version, byte[] record) {
+  /**
+   * Takes the subscribe or the revision at a position.
+   *
+   * @param standsAlone whether the version before it is lost, so that it must judge in its place
+   */
+  AlertSearch(long serial, long version, byte[] record, boolean standsAlone) {
     this.serial = serial;
     var key = Records.key(record, 0, version);
     position = key.position();
-    after = Revision.alertsAfter(version, record);
+    after = standsAlone ? Revision.alertsAfter(version, record) : version;
     byte[] subscribe = Revision.searchOf(record);
     SubscribeFacts facts = SubscribeFacts.of(subscribe, 0);
+    expiresAtMillis = SubscribeFacts.expiresAtMillis(subscribe, 0);
     int latE7 = Records.latE7(subscribe, 0);
     int lonE7 = Records.lonE7(subscribe, 0);
     double[] pin = new double[3];
@@ -126,7 +144,7 @@ final class AlertSearch {
   static long touch(List<AlertSearch> searches) {
     long sum = 0;
     for (AlertSearch search : searches) {
-      sum += search.position + search.wordsAt;
+      sum += search.after + search.wordsAt;
     }
     for (AlertSearch search : searches) {
       sum += search.bytes[0] + search.bytes[search.dropAt];
@@ -138,11 +156,30 @@ final class AlertSearch {
     return HEAD_BYTES + bytes.length;
   }
 
-  /** Why a post alerts it, or null. {@code previous} is the one that the post replaced, if any. */
-  Alert.@Nullable Reason reasonFor(JudgedPost post, @Nullable JudgedPost previous) {
-    if (!matches(post)) {
-      return null;
-    } else if (previous == null) {
+  /** Puts searches in the order of their alerts, and leaves each once. */
+  static void sortAndDropRepeats(List<AlertSearch> searches) {
+    searches.sort(BY_POSITION);
+    int kept = 0;
+    for (int i = 0; i < searches.size(); i++) {
+      if (kept == 0 || searches.get(i).serial != searches.get(kept - 1).serial) {
+        searches.set(kept++, searches.get(i));
+      }
+    }
+    searches.subList(kept, searches.size()).clear();
+  }
+
+  boolean isLive() {
+    return until == LIVE;
+  }
+
+  /** Whether this was its subscription when a post came. One that was overdue counts as swept. */
+  boolean wasInForceAt(long post, long overdueMillis) {
+    return after < post && post < until && overdueMillis <= expiresAtMillis;
+  }
+
+  /** Why a post that matches alerts it, or null. {@code previous} is the one that it replaced. */
+  Alert.@Nullable Reason reasonOfMatch(JudgedPost post, @Nullable JudgedPost previous) {
+    if (previous == null) {
       return Alert.Reason.NEW;
     } else if (previous.isBlind()) {
       return Alert.Reason.UNKNOWN;
@@ -158,7 +195,7 @@ final class AlertSearch {
     frame.add(bytes, addresseeAt, reason, post.rankFrom(x, y, z));
   }
 
-  private boolean matches(JudgedPost post) {
+  boolean matches(JudgedPost post) {
     if (!(post.rankFrom(x, y, z) <= cap) || !post.passes(bytes, wordsAt)) {
       return false;
     }

@@ -1,9 +1,7 @@
 package org.nearwatch.alerts.index;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
@@ -13,50 +11,84 @@ import org.nearwatch.core.record.Tick;
 /**
  * A post that may alert.
  *
+ * @param wallMillis the log's time of day when it was stored
  * @param remove that of the post which it replaced, if any
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-record FedPost(long position, byte[] post, byte @Nullable [] remove) {
+record FedPost(long position, long wallMillis, byte[] post, byte @Nullable [] remove) {
   /**
-   * Gives a tick's posts, but for those that came expired or differ from the last only in their
-   * expiry. The removes of a put stand just before its post, and those of a repost just after it,
-   * with the newest post's last.
+   * Gives a tick's posts after a position, for as long as the visitor says true, and says whether
+   * it always did. It leaves out those that came expired or differ from the last only in their
+   * expiry.
    */
-  static void forEachIn(Tick tick, Consumer<FedPost> posts) {
+  static boolean visitIn(Tick tick, long after, Predicate<FedPost> visitor) {
     if (tick.isPlan()) {
-      return;
+      return true;
     }
-    List<byte @Nullable []> records = new ArrayList<>(tick.count());
-    tick.forEach(
-        (_, data, at, length) ->
-            records.add(mayMatter(data, at) ? Arrays.copyOfRange(data, at, at + length) : null));
-    for (int i = 0; i < records.size(); i++) {
-      byte[] post = records.get(i);
-      if (post != null && Records.kind(post, 0) == Records.POST && PostFacts.origin(post) == null) {
-        byte[] remove = PostFacts.replaces(post, 0) ? removeBeside(records, i) : null;
-        posts.accept(new FedPost(tick.startPosition() + 1 + i, post, remove));
+    var records = new TickRecords(tick);
+    for (int i = Math.clamp(after - tick.startPosition(), 0, tick.count()); i < tick.count(); i++) {
+      byte[] post = records.isTimelyPost(i) ? records.copy(i) : null;
+      if (post != null && PostFacts.origin(post) == null) {
+        byte[] remove = PostFacts.replaces(post, 0) ? records.removeBeside(i) : null;
+        long position = tick.startPosition() + 1 + i;
+        if (!visitor.test(new FedPost(position, tick.wallMillis(), post, remove))) {
+          return false;
+        }
       }
     }
+    return true;
   }
 
-  private static boolean mayMatter(byte[] data, int at) {
-    return Records.kind(data, at) == Records.REMOVE
-        ? Removal.reason(data, at) == Removal.Reason.REPLACED
-        : Records.kind(data, at) == Records.POST && !PostFacts.isOverdue(data, at);
+  int bytes() {
+    return post.length + (remove == null ? 0 : remove.length);
   }
 
-  private static byte @Nullable [] removeBeside(List<byte @Nullable []> records, int post) {
-    byte[] remove = removeAt(records, post - 1);
-    if (remove == null) {
-      for (int i = post + 1; removeAt(records, i) != null; i++) {
-        remove = records.get(i);
-      }
+  /** A tick's records by their numbers. */
+  private static final class TickRecords {
+    private final byte[] data;
+    private final int[] froms;
+    private final int[] lengths;
+
+    TickRecords(Tick tick) {
+      data = tick.data();
+      froms = new int[tick.count()];
+      lengths = new int[tick.count()];
+      tick.forEach(
+          (position, _, at, length) -> {
+            int i = (int) (position - tick.startPosition() - 1);
+            froms[i] = at;
+            lengths[i] = length;
+          });
     }
-    return remove;
-  }
 
-  private static byte @Nullable [] removeAt(List<byte @Nullable []> records, int index) {
-    byte[] record = index < 0 || index >= records.size() ? null : records.get(index);
-    return record != null && Records.kind(record, 0) == Records.REMOVE ? record : null;
+    byte[] copy(int i) {
+      return Arrays.copyOfRange(data, froms[i], froms[i] + lengths[i]);
+    }
+
+    boolean isTimelyPost(int i) {
+      return Records.kind(data, froms[i]) == Records.POST && !PostFacts.isOverdue(data, froms[i]);
+    }
+
+    /**
+     * The removes of a put stand just before its post, and those of a repost just after it, with
+     * the newest post's last.
+     */
+    byte @Nullable [] removeBeside(int post) {
+      if (isOfReplaced(post - 1)) {
+        return copy(post - 1);
+      }
+      int last = post;
+      while (isOfReplaced(last + 1)) {
+        last++;
+      }
+      return last == post ? null : copy(last);
+    }
+
+    private boolean isOfReplaced(int i) {
+      return i >= 0
+          && i < froms.length
+          && Records.kind(data, froms[i]) == Records.REMOVE
+          && Removal.reason(data, froms[i]) == Removal.Reason.REPLACED;
+    }
   }
 }

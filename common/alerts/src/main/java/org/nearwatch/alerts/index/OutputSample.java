@@ -1,7 +1,7 @@
 package org.nearwatch.alerts.index;
 
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.geo.Box;
 import org.nearwatch.core.record.Records;
@@ -14,26 +14,25 @@ public final class OutputSample {
   /** A search is broad if one post in so many alerts it. A user's own is far narrower. */
   private static final int BROAD_ONE_IN = 10;
 
+  /** What a post's judge takes at the least, and for each of its bytes. */
+  private static final int JUDGE_BYTES = 4 << 10;
+
+  private static final int JUDGED_TIMES = 16;
+
   /** It stands for so many posts a second. */
   record Drawn(FedPost fed, double perSecond) {}
 
   private final List<Drawn> drawn;
   private final int[] rows;
   private final int[] columns;
-  private final @Nullable Judged[] judged;
-
-  private record Judged(JudgedPost post, @Nullable JudgedPost previous) {
-    boolean alerts(AlertSearch search) {
-      return search.reasonFor(post, previous) != null;
-    }
-  }
+  private final @Nullable PostJudge[] judges;
 
   OutputSample(List<Drawn> drawn) {
     this.drawn = drawn;
     rows = drawn.stream().mapToInt(each -> Box.row(Records.latE7(each.fed.post(), 0))).toArray();
     columns =
         drawn.stream().mapToInt(each -> Box.column(Records.lonE7(each.fed.post(), 0))).toArray();
-    judged = new Judged[drawn.size()];
+    judges = new PostJudge[drawn.size()];
   }
 
   /** A search's output, and whether it is broad. */
@@ -44,11 +43,11 @@ public final class OutputSample {
     if (drawn.isEmpty()) {
       return new Price(0, false);
     }
-    var search = new AlertSearch(0, 0, subscribe);
+    var search = new AlertSearch(0, 0, subscribe, /* standsAlone= */ true);
     double output = 0;
     int hits = 0;
     for (int i = 0; i < rows.length; i++) {
-      if (Box.containsCell(search.box, rows[i], columns[i]) && judged(i).alerts(search)) {
+      if (Box.containsCell(search.box, rows[i], columns[i]) && judgeOf(i).alerts(search)) {
         output += drawn.get(i).perSecond;
         hits++;
       }
@@ -59,34 +58,25 @@ public final class OutputSample {
   /** Of all the searches in an index. It blocks. */
   public double outputOf(AlertIndex index) {
     index.settle();
-    var walk = new SearchTree.TreeWalk();
+    var judge = new PostJudge();
     double output = 0;
-    for (int i = 0; i < rows.length; i++) {
-      byte[] post = drawn.get(i).fed.post();
-      Judged each = judged(i);
-      List<AlertSearch> candidates = new ArrayList<>();
-      index.collect(
-          each.post.termsOf(post),
-          Records.latE7(post, 0),
-          Records.lonE7(post, 0),
-          walk,
-          candidates);
-      output +=
-          drawn.get(i).perSecond * candidates.stream().filter(each::alerts).distinct().count();
+    for (Drawn each : drawn) {
+      var hits = judge.hitsOf(each.fed, index, Integer.MAX_VALUE, /* asOfNow= */ true);
+      output += each.perSecond * Objects.requireNonNull(hits).size();
     }
     return output;
   }
 
-  private Judged judged(int i) {
-    Judged known = judged[i];
+  /** The most heap that a post takes in a sample, once it has been judged. */
+  static long mostBytesOf(FedPost fed) {
+    return JUDGE_BYTES + (long) JUDGED_TIMES * fed.bytes();
+  }
+
+  private PostJudge judgeOf(int i) {
+    PostJudge known = judges[i];
     if (known == null) {
-      FedPost fed = drawn.get(i).fed;
-      byte[] remove = fed.remove();
-      known =
-          new Judged(
-              new JudgedPost().take(fed.post()),
-              remove == null ? null : new JudgedPost().take(remove));
-      judged[i] = known;
+      known = new PostJudge().take(drawn.get(i).fed);
+      judges[i] = known;
     }
     return known;
   }

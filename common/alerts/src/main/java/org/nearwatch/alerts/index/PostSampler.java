@@ -26,16 +26,21 @@ public final class PostSampler {
 
   private static final int POSTS_OF_A_GLANCE = 32;
 
+  /** The part of the heap that a sample may take. It has fewer posts if they are long. */
+  private static final int HEAP_PART = 16;
+
   /** A glance is forgotten at this age, even if no others have been taken since. */
   private static final long KEPT_MILLIS = 2L * GLANCES * MEAN_PAUSE_MILLIS;
 
   private final Env env;
   private final List<Address> logs;
   private final ArrayDeque<Glance> glances = new ArrayDeque<>();
+  private final long mostBytes;
   private @Nullable Glance open;
   private boolean isDue;
 
-  public PostSampler(Env env, List<Address> logs) {
+  public PostSampler(Env env, List<Address> logs, long heapBytes) {
+    mostBytes = heapBytes / HEAP_PART;
     this.env = env;
     this.logs = new ArrayList<>(logs);
   }
@@ -48,7 +53,8 @@ public final class PostSampler {
     boolean hasChanged = false;
     if (open != null && open.tookMillis > 0) {
       glances.add(open);
-      if (glances.size() > GLANCES) {
+      while (glances.size() > GLANCES
+          || (glances.size() > 1 && glances.stream().mapToLong(Glance::bytes).sum() > mostBytes)) {
         glances.remove();
       }
       open = null;
@@ -89,6 +95,31 @@ public final class PostSampler {
     private long tookMillis;
     private int seen;
 
+    /** It has one of each so many posts that it has seen. */
+    private int stride = 1;
+
+    long bytes() {
+      return posts.stream().mapToLong(OutputSample::mostBytesOf).sum();
+    }
+
+    private boolean see(FedPost post) {
+      if (seen++ % stride == 0) {
+        posts.add(post);
+        if (posts.size() > 1
+            && (posts.size() > 2 * POSTS_OF_A_GLANCE || bytes() > 2 * mostBytes / GLANCES)) {
+          stride *= 2;
+          thinTo(Math.ceilDiv(posts.size(), 2));
+        }
+      }
+      return true;
+    }
+
+    private void thinTo(int count) {
+      List<FedPost> all = posts;
+      posts = new ArrayList<>();
+      IntStream.range(0, count).forEach(i -> posts.add(all.get(i * all.size() / count)));
+    }
+
     /** The first only starts the clock. */
     @Override
     public void onTick(Tick tick) {
@@ -98,14 +129,12 @@ public final class PostSampler {
         beganAtMillis = now;
         return;
       }
-      FedPost.forEachIn(tick, posts::add);
+      var _ = FedPost.visitIn(tick, 0, this::see);
       if (now - beganAtMillis >= GLANCE_MILLIS) {
         reader.close();
         tookMillis = now - beganAtMillis;
-        List<FedPost> all = posts;
-        seen = all.size();
-        int kept = Math.min(seen, POSTS_OF_A_GLANCE);
-        posts = IntStream.range(0, kept).mapToObj(i -> all.get(i * seen / kept)).toList();
+        long fitting = posts.size() * (mostBytes / GLANCES) / Math.max(1, bytes());
+        thinTo(Math.min(posts.size(), Math.clamp(fitting, 1, POSTS_OF_A_GLANCE)));
       }
     }
 

@@ -16,7 +16,7 @@ import org.nearwatch.core.geo.Box;
  */
 final class SearchTree {
   /** A node, the heads of its arrays, and a place in the map of terms. */
-  static final int BYTES = 40 + 2 * 16 + 24;
+  static final int BYTES = 48 + 2 * 16 + 24;
 
   /** A box and a reference, with the arrays' slack. */
   static final int ENTRY_BYTES = 20;
@@ -35,6 +35,9 @@ final class SearchTree {
   private AlertSearch[] searches = new AlertSearch[1];
   private int size;
   private int gone;
+
+  /** In a root: how many of all its searches are live. */
+  int live;
 
   private @Nullable SearchTree @Nullable [] quarters;
 
@@ -141,17 +144,25 @@ final class SearchTree {
       nodes[count++] = node;
     }
 
-    /** Adds those in the trees that were pushed whose boxes have a cell. */
-    void collect(int row, int column, List<AlertSearch> into) {
-      for (int from = 0, to = count; from < to; from = to, to = count) {
+    /**
+     * Adds those in the trees that were pushed whose boxes have a cell, unless they are more than
+     * so many, and says whether it did.
+     *
+     * @param filed how many searches there are. It never holds more than twice as many
+     */
+    boolean collect(int row, int column, int filed, int most, List<AlertSearch> into) {
+      int limit = Math.min(most, 2 * filed);
+      boolean fits = true;
+      for (int from = 0, to = count; from < to && fits; from = to, to = count) {
         touch(from, to);
-        for (int i = from; i < to; i++) {
-          nodes[i].scan(row, column, into);
+        for (int i = from; i < to && fits; i++) {
+          fits = nodes[i].scan(row, column, limit, into);
           pushQuarters(nodes[i], row, column);
         }
       }
       Arrays.fill(nodes, 0, count, null);
       count = 0;
+      return fits;
     }
 
     private void touch(int from, int to) {
@@ -178,12 +189,20 @@ final class SearchTree {
     }
   }
 
-  private void scan(int row, int column, List<AlertSearch> into) {
+  /** At the limit it drops repeats, and gives up unless that makes room for as many again. */
+  private boolean scan(int row, int column, int limit, List<AlertSearch> into) {
     for (int i = 0; i < size; i++) {
       if (has(boxes[i], row, column)) {
+        if (into.size() >= limit) {
+          AlertSearch.sortAndDropRepeats(into);
+          if (2 * into.size() > limit) {
+            return false;
+          }
+        }
         into.add(searches[i]);
       }
     }
+    return true;
   }
 
   /** One test, which is nearly always false, so that the processor seldom guesses wrong. */

@@ -12,36 +12,17 @@ import org.nearwatch.alerts.index.AlertFinder;
 import org.nearwatch.alerts.index.AlertIndex;
 import org.nearwatch.alerts.protocol.AlertFrame;
 import org.nearwatch.alerts.protocol.AlertPlace;
-import org.nearwatch.core.io.Address;
-import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.record.Tick;
-import org.nearwatch.feed.FeedReader;
-import org.nearwatch.feed.ReadProtocol;
 
 /**
- * One reading of the feed through a shard's index. It goes on only while a reader is near its end,
- * and keeps its last frames for readers that are a little behind. The present and the past are read
- * alike.
+ * Takes a {@link FeedReading} through a shard's index. It goes on only while a reader is near its
+ * end, and keeps its last frames for readers that are a little behind. The present and the past are
+ * read alike.
  */
-final class AlertPass implements FeedReader.Listener {
-  private static final int TICKS_BYTES = 1 << 20;
-  private static final int FRAMES_BYTES = 4 << 20;
-
-  /** It works so far ahead of a reader, or each would rest while the other works. */
-  private static final int AHEAD_BYTES = 3 << 19;
-
-  /** A step rests once it has found so much that waits for the steps before. */
-  private static final int FOUND_BYTES = 512 << 10;
-
-  /** The most heap that one takes. */
-  static final int BYTES = ReadProtocol.WINDOW_BYTES + TICKS_BYTES + FRAMES_BYTES + 4 * FOUND_BYTES;
-
+final class AlertPass {
   /** So much of the feed is handed to another thread at a time. */
   private static final int STEP_BYTES = 256 << 10;
-
-  /** So many threads may work for one pass, which lets a reader catch up so much faster. */
-  private static final int MOST_STEPS = 3;
 
   /** A thread hands over at so many, even if they are empty, since each may take milliseconds. */
   private static final int MOST_FRAMES = 8;
@@ -57,29 +38,38 @@ final class AlertPass implements FeedReader.Listener {
 
   private final Loop loop;
   private final Runnable moved;
-  private final FeedReader reader;
+  private final FeedReading reading;
   private final AlertIndex index;
+  private final PassSizes sizes;
   private final Queue<Step> steps = new ArrayDeque<>();
-  private final Queue<Tick> ticks = new ArrayDeque<>();
   private final NavigableMap<AlertPlace, Kept> frames = new TreeMap<>();
   private AlertPlace start;
   private AlertPlace handedOut;
-  private long readThrough;
-  private int ticksBytes;
+
+  /** The place of its first reader, who must not lose the frames after it. */
+  private AlertPlace lead;
+
   private long keptBytes;
-  private boolean hasHeard;
-  private boolean isTrimmed;
+  private boolean isClosed;
 
   /** {@code moved} runs whenever it has something new to say. */
-  AlertPass(Env env, List<Address> logs, AlertIndex index, AlertPlace after, Runnable moved) {
-    loop = env.loop();
+  AlertPass(
+      Loop loop,
+      FeedReading reading,
+      AlertIndex index,
+      PassSizes sizes,
+      AlertPlace after,
+      Runnable moved) {
+    this.loop = loop;
+    this.reading = reading;
+    this.index = index;
+    this.sizes = sizes;
     this.moved = moved;
     openedAtMillis = loop.nowMillis();
     start = after;
-    readThrough = after.complete();
     handedOut = after;
-    this.index = index;
-    reader = new FeedReader(env, logs, readThrough, this);
+    lead = after;
+    reading.add(this);
   }
 
   AlertPlace end() {
@@ -92,12 +82,17 @@ final class AlertPass implements FeedReader.Listener {
 
   /** Whether the log has shown that it has the feed from where this began. */
   boolean hasHeard() {
-    return hasHeard;
+    return reading.hasHeard();
   }
 
   /** Whether it could not get the feed that follows its end. */
   boolean isCutOff() {
-    return isTrimmed && steps.isEmpty() && ticks.isEmpty();
+    return reading.isTrimmed() && isStarved();
+  }
+
+  /** Whether it has taken all that its reading has through the index. */
+  boolean isStarved() {
+    return end().complete() >= reading.end();
   }
 
   /** The frame that goes on from a place which it covers, or null at its end. */
@@ -107,7 +102,7 @@ final class AlertPass implements FeedReader.Listener {
   }
 
   boolean endsNear(AlertPlace place) {
-    return bytesAfter(place) < AHEAD_BYTES;
+    return bytesAfter(place) < sizes.aheadBytes();
   }
 
   private long bytesAfter(AlertPlace place) {
@@ -118,31 +113,30 @@ final class AlertPass implements FeedReader.Listener {
   /**
    * Works on the next frames if it can.
    *
+   * @param reader the place of one that is near its end
    * @param indexed the index has been told of the feed through here
    * @param lately work on what precedes this gives way to results and to live readers
    */
-  void advance(long indexed, long lately) {
-    while (steps.size() < MOST_STEPS && hasTickBy(indexed)) {
+  void advance(AlertPlace reader, long indexed, long lately) {
+    lead = reader.compareTo(lead) > 0 ? reader : lead;
+    for (Tick tick = nextTickBy(indexed); tick != null && steps.size() < sizes.steps(); ) {
       var step =
           new Step(
               new AlertFinder(index, handedOut),
               handedOut.complete() < lately ? Loop.Haste.SPARE : Loop.Haste.AWAITED);
-      for (int enough = ticksBytes - STEP_BYTES; ticksBytes > enough && hasTickBy(indexed); ) {
-        Tick tick = ticks.remove();
-        ticksBytes -= tick.length();
+      for (int bytes = 0; tick != null && bytes < STEP_BYTES; tick = nextTickBy(indexed)) {
+        bytes += tick.length();
         handedOut = AlertPlace.after(tick.endPosition());
         step.finder.add(tick);
       }
       steps.add(step);
     }
-    if (ticksBytes < TICKS_BYTES) {
-      reader.resume();
-    }
     steps.forEach(Step::work);
   }
 
-  private boolean hasTickBy(long position) {
-    return !ticks.isEmpty() && ticks.element().endPosition() <= position;
+  private @Nullable Tick nextTickBy(long position) {
+    Tick next = reading.after(handedOut.complete());
+    return next != null && next.endPosition() <= position ? next : null;
   }
 
   /** Some ticks, on their way through the index. Its frames wait for those of the steps before. */
@@ -163,13 +157,17 @@ final class AlertPass implements FeedReader.Listener {
     }
 
     void work() {
-      if (!isWorking && !finder.isDone() && foundBytes < FOUND_BYTES) {
+      boolean isFirst = equals(steps.peek());
+      if (!isWorking
+          && !finder.isDone()
+          && foundBytes < sizes.foundBytes()
+          && (isFirst || !finder.isCrowded())) {
         isWorking = true;
         // A live reader gets each frame at once. Otherwise trips to the loop would only cost time.
-        int enough = haste == Loop.Haste.AWAITED ? 0 : FOUND_BYTES - foundBytes;
+        int enough = haste == Loop.Haste.AWAITED ? 0 : sizes.foundBytes() - foundBytes;
         loop.compute(
             haste,
-            () -> find(enough),
+            () -> find(enough, isFirst ? Integer.MAX_VALUE : sizes.fewCandidates()),
             more -> {
               isWorking = false;
               found.addAll(more);
@@ -179,18 +177,24 @@ final class AlertPass implements FeedReader.Listener {
       }
     }
 
-    private List<AlertFrame> find(int enoughBytes) {
+    private List<AlertFrame> find(int enoughBytes, int mostCandidates) {
       List<AlertFrame> more = new ArrayList<>();
       int bytes = 0;
       do {
-        more.add(finder.next());
+        more.add(finder.next(sizes.frameBytes(), mostCandidates));
         bytes += more.getLast().bytes();
-      } while (bytes < enoughBytes && more.size() < MOST_FRAMES && !finder.isDone());
+      } while (bytes < enoughBytes
+          && more.size() < MOST_FRAMES
+          && !finder.isDone()
+          && !finder.isCrowded());
       return more;
     }
   }
 
   private void gather() {
+    if (isClosed) {
+      return;
+    }
     for (Step first = steps.peek(); first != null; first = steps.peek()) {
       first.found.forEach(this::keep);
       first.found.clear();
@@ -200,44 +204,35 @@ final class AlertPass implements FeedReader.Listener {
       }
       steps.remove();
     }
+    reading.flow();
     moved.run();
   }
 
   private void keep(AlertFrame frame) {
-    while (bytesAfter(start) > FRAMES_BYTES) {
+    if (frame.through().equals(end())) {
+      return;
+    }
+    while (bytesAfter(start) > sizes.keptBytes() && frames.firstKey().compareTo(lead) <= 0) {
       start = frames.pollFirstEntry().getKey();
     }
     frames.put(frame.through(), new Kept(frame, keptBytes));
     keptBytes += FRAME_HEAD_BYTES + frame.bytes();
   }
 
-  @Override
-  public void onTick(Tick tick) {
-    if (tick.startPosition() > readThrough) {
-      // A leap, whose first record is the plan that tells of it.
-      reader.close();
-      onTrimmed(tick.startPosition() + 1);
-      return;
-    }
-    hasHeard = true;
-    if (!tick.isHeartbeat()) {
-      readThrough = tick.endPosition();
-      ticks.add(tick);
-      ticksBytes += tick.length();
-      if (ticksBytes >= TICKS_BYTES) {
-        reader.pause();
-      }
-    }
+  /** Its reading has something new to say. */
+  void onMoved() {
     moved.run();
   }
 
-  @Override
-  public void onTrimmed(long oldestPosition) {
-    isTrimmed = true;
-    moved.run();
+  boolean isClosed() {
+    return isClosed;
   }
 
   void close() {
-    reader.close();
+    if (!isClosed) {
+      isClosed = true;
+      steps.clear();
+      reading.remove(this);
+    }
   }
 }

@@ -9,6 +9,7 @@ import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.LinkHandler;
+import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.wire.WireReader;
 
 /**
@@ -16,31 +17,32 @@ import org.nearwatch.core.wire.WireReader;
  * journal/alerts-in-the-store.md for why alerts are not the matchers' work.
  */
 public final class AlertServer {
-  /** The part of the heap that all passes may take. */
-  private static final int HEAP_PART = 8;
+  /** The part of the heap that all readings may take, and that all passes may. */
+  private static final int HEAP_PART = 16;
 
-  /** Beyond this, readers that are behind would only share the same cores. */
-  private static final int MOST_PASSES = 8;
-
-  private final Env env;
-  private final List<Address> logs;
-  private final long heapBytes;
+  private final Loop loop;
+  private final long passesBytes;
+  private final FeedReadings readings;
   private final Map<Integer, ShardAlerts> shards = new TreeMap<>();
 
   public AlertServer(Env env, List<Address> logs, long heapBytes) {
-    this.env = env;
-    this.logs = logs;
-    this.heapBytes = heapBytes;
+    loop = env.loop();
+    passesBytes = heapBytes / HEAP_PART;
+    readings = new FeedReadings(env, logs, heapBytes / HEAP_PART);
     env.network().serve(AlertProtocol.SERVICE, _ -> new Caller());
   }
 
-  /** Begins with an empty index for one of so many shards, in place of any that it had. */
-  public ShardAlerts open(int shard, int ofShards) {
+  /** Begins with an empty index for a shard, in place of any that it had. */
+  public ShardAlerts open(int shard) {
     close(shard);
-    int passes = Math.clamp(heapBytes / HEAP_PART / ofShards / AlertPass.BYTES, 2, MOST_PASSES);
-    var alerts = new ShardAlerts(env, logs, passes);
+    var alerts = new ShardAlerts(loop, readings, () -> passesBytes / shards.size());
     shards.put(shard, alerts);
     return alerts;
+  }
+
+  /** Call it many times a second. */
+  public void review() {
+    readings.review();
   }
 
   public void close(int shard) {
@@ -51,6 +53,10 @@ public final class AlertServer {
   }
 
   /** How many readings of the feed are under way. */
+  public int readings() {
+    return readings.size();
+  }
+
   public int passes() {
     return shards.values().stream().mapToInt(ShardAlerts::passes).sum();
   }

@@ -6,11 +6,10 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.alerts.index.AlertIndex;
 import org.nearwatch.alerts.protocol.AlertPlace;
-import org.nearwatch.core.io.Address;
-import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.wire.WireWriter;
 
@@ -29,9 +28,9 @@ public final class ShardAlerts {
   private static final Comparator<AlertPass> BY_END = Comparator.comparing(AlertPass::end);
 
   private final AlertIndex index = new AlertIndex();
-  private final Env env;
-  private final List<Address> logs;
-  private final int mostPasses;
+  private final Loop loop;
+  private final FeedReadings readings;
+  private final LongSupplier heapBytes;
   private final WireWriter scratch = new WireWriter();
 
   /** Oldest first. */
@@ -42,6 +41,9 @@ public final class ShardAlerts {
 
   private long position;
 
+  /** The index cannot judge the posts up to here. */
+  private long horizon;
+
   /** Where the index stood one to two seconds ago, and up to one. */
   private long lately;
 
@@ -50,10 +52,23 @@ public final class ShardAlerts {
   private boolean serves;
   private boolean isSettling;
 
-  ShardAlerts(Env env, List<Address> logs, int mostPasses) {
-    this.env = env;
-    this.logs = logs;
-    this.mostPasses = mostPasses;
+  /** {@code heapBytes} gives what its passes may take. */
+  ShardAlerts(Loop loop, FeedReadings readings, LongSupplier heapBytes) {
+    this.loop = loop;
+    this.readings = readings;
+    this.heapBytes = heapBytes;
+  }
+
+  /** Lets the index forget the versions that ended by a position, and readers from before it go. */
+  public void forgetThrough(long through) {
+    horizon = through;
+    passes.stream().filter(pass -> pass.end().complete() < through).forEach(AlertPass::close);
+    index.forgetThrough(through);
+  }
+
+  /** The position that its last reader has come to, or the largest long. */
+  public long hindmost() {
+    return cursors.stream().mapToLong(each -> each.place().complete()).min().orElse(Long.MAX_VALUE);
   }
 
   public AlertIndex index() {
@@ -72,31 +87,28 @@ public final class ShardAlerts {
     if (!serves) {
       close();
     }
-    long now = env.loop().nowMillis();
+    long now = loop.nowMillis();
     if (now - markedAtMillis >= MARK_MILLIS) {
       lately = marked;
       marked = indexed;
       markedAtMillis = now;
     }
     serveAll();
-    passes.stream()
-        .filter(pass -> now - pass.usedAtMillis > PASS_MILLIS)
-        .toList()
-        .forEach(this::end);
+    passes.stream().filter(pass -> now - pass.usedAtMillis > PASS_MILLIS).forEach(AlertPass::close);
+    passes.removeIf(AlertPass::isClosed);
     settle();
   }
 
   private void settle() {
-    if (!isSettling && index.unsettled() > 0) {
+    if (!isSettling && index.unsettledBytes() > 0) {
       isSettling = true;
-      env.loop()
-          .compute(
-              Loop.Haste.AWAITED,
-              () -> {
-                index.settle();
-                return index;
-              },
-              _ -> isSettling = false);
+      loop.compute(
+          Loop.Haste.AWAITED,
+          () -> {
+            index.settle();
+            return index;
+          },
+          _ -> isSettling = false);
     }
   }
 
@@ -104,7 +116,8 @@ public final class ShardAlerts {
   void close() {
     cursors.forEach(AlertCursor::close);
     cursors.clear();
-    List.copyOf(passes).forEach(this::end);
+    passes.forEach(AlertPass::close);
+    passes.clear();
   }
 
   int passes() {
@@ -121,6 +134,7 @@ public final class ShardAlerts {
 
   void remove(AlertCursor cursor) {
     cursors.remove(cursor);
+    readings.excuse(cursor);
   }
 
   private void serveAll() {
@@ -129,25 +143,26 @@ public final class ShardAlerts {
 
   void serve(AlertCursor cursor) {
     for (AlertPass pass = passFor(cursor); pass != null; pass = passFor(cursor)) {
-      pass.usedAtMillis = env.loop().nowMillis();
+      pass.usedAtMillis = loop.nowMillis();
       if (cursor.takeFrom(pass, scratch)) {
         continue;
       } else if (!pass.isCutOff()) {
-        pass.advance(position, lately);
+        pass.advance(cursor.place(), position, lately);
       } else {
         cursor.sayGone();
         remove(cursor);
-        end(pass);
+        pass.close();
       }
       return;
     }
     AlertPass ahead = furthestOver(cursor.place());
     if (ahead != null && ahead.endsNear(cursor.place())) {
-      ahead.advance(position, lately);
+      ahead.advance(cursor.place(), position, lately);
     }
   }
 
   private @Nullable AlertPass furthestOver(AlertPlace place) {
+    passes.removeIf(AlertPass::isClosed);
     AlertPass best = null;
     for (AlertPass pass : passes) {
       if (pass.covers(place) && (best == null || BY_END.compare(pass, best) > 0)) {
@@ -163,30 +178,35 @@ public final class ShardAlerts {
       return null;
     }
     AlertPass best = furthestOver(cursor.place());
-    if (best != null || !makeRoom()) {
+    if (best == null && cursor.place().complete() < horizon) {
+      cursor.sayGone();
+      remove(cursor);
+      return null;
+    }
+    PassSizes sizes = PassSizes.of(heapBytes.getAsLong(), index.versions());
+    if (best != null || !makeRoom(sizes.passes())) {
+      readings.excuse(cursor);
       return best;
     }
+    FeedReading reading = readings.over(cursor);
+    if (reading == null) {
+      return null;
+    }
     cursors.addLast(cursor);
-    List<Address> sources = new ArrayList<>(logs);
-    Collections.rotate(sources, env.loop().random().nextInt(sources.size()));
-    passes.add(new AlertPass(env, sources, index, cursor.place(), this::serveAll));
+    passes.add(new AlertPass(loop, reading, index, sizes, cursor.place(), this::serveAll));
     return passes.getLast();
   }
 
   /** The furthest pass is that of the live readers, and never gives way. */
-  private boolean makeRoom() {
-    if (passes.size() == mostPasses) {
+  private boolean makeRoom(int mostPasses) {
+    if (passes.size() >= mostPasses) {
       AlertPass oldest =
           passes.get(passes.getFirst().equals(Collections.max(passes, BY_END)) ? 1 : 0);
-      if (env.loop().nowMillis() - oldest.openedAtMillis >= PASS_MILLIS) {
-        end(oldest);
+      if (loop.nowMillis() - oldest.openedAtMillis >= PASS_MILLIS) {
+        oldest.close();
+        passes.remove(oldest);
       }
     }
     return passes.size() < mostPasses;
-  }
-
-  private void end(AlertPass pass) {
-    pass.close();
-    passes.remove(pass);
   }
 }

@@ -128,7 +128,12 @@ class AlertFinderTest {
     for (int price = 1; price <= 5; price++) {
       List<AlertSearch> candidates = new ArrayList<>();
       index.collect(
-          new JudgedPost().termsOf(post("", price)), 0, 0, new SearchTree.TreeWalk(), candidates);
+          new JudgedPost().termsOf(post("", price)),
+          0,
+          0,
+          new SearchTree.TreeWalk(),
+          100,
+          candidates);
       assertThat(candidates).hasSize(price == 3 || price == 4 ? 1 : 0);
       assertThat(reasons(post("", price))).hasSameSizeAs(candidates);
     }

@@ -81,6 +81,10 @@ public enum Signal {
   ALERT_OUTPUT,
   /** 1 while a log node cannot keep the feed for all of {@code alert_retention_seconds}. */
   ALERT_RETENTION_SHORT,
+  /** A store node can judge the posts after this position by the searches of their time. */
+  ALERT_HORIZON,
+  /** 1 while that is later than the log's oldest feed, for want of heap. */
+  ALERT_PAST_SHORT,
   STORED_BYTES,
   SHARDS;
 

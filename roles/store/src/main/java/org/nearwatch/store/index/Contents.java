@@ -42,6 +42,9 @@ public final class Contents {
     default void added(long position, byte[] record) {}
 
     default void removed(long position) {}
+
+    /** Its version has become a former one, just before it is changed or removed. */
+    default void retired(long position, long until) {}
   }
 
   private static final int LIVE_FOR_A_REMOVED = 32;
@@ -53,6 +56,7 @@ public final class Contents {
 
   private final Renewals renewals = new Renewals(runs);
   private final LongSortedSet superseded;
+  private final FormerSearches formerSearches;
   private final RecentRemoves removes = new RecentRemoves();
   private Tail.Buffers spare = new Tail.Buffers();
   private Tail tail = newTail();
@@ -73,6 +77,7 @@ public final class Contents {
     digest = image.digest();
     blanks = image.blanks();
     superseded = new LongAVLTreeSet(image.superseded());
+    formerSearches = new FormerSearches(runs, image.formerSearches());
     runs.add(tail);
   }
 
@@ -96,6 +101,7 @@ public final class Contents {
       if (image.digest() == 0) {
         contents.recount();
       }
+      contents.formerSearches.holdAll();
     } catch (IOException e) {
       contents.close();
       throw e;
@@ -136,12 +142,15 @@ public final class Contents {
           Key.SUBSCRIBE, gap.after() + 1, 0, gap.before() - 1, (position, _) -> lost.add(position));
     }
     for (long position : lost) {
-      removeSubscribe(position);
+      dropSubscribe(position, renewals.of(position));
     }
   }
 
   /** The format level that a release must know to read them. */
   public int level() {
+    if (formerSearches.areKept()) {
+      return FormerSearches.LEVEL;
+    }
     return IndexSegment.level(
         runs.stream().anyMatch(run -> run.hasRenewals),
         segments(runs).stream().anyMatch(IndexSegment::hasDigests));
@@ -331,18 +340,44 @@ public final class Contents {
     blanks = blanks.without(position);
   }
 
-  /** Removes the subscribe that an unsubscribe names. */
-  public void unsubscribe(SubscriptionKey key) throws IOException {
+  /** Removes the subscribe that the unsubscribe at a position names. */
+  public void unsubscribe(SubscriptionKey key, long at) throws IOException {
     if (subscribeOf(key) != null || blanks.meet(key.position(), key.position())) {
-      removeSubscribe(key.position());
+      removeSubscribe(key.position(), at);
     }
   }
 
   /** The same by its position alone. */
-  public void removeSubscribe(long position) throws IOException {
+  public void removeSubscribe(long position, long at) throws IOException {
     Renewals.Found revision = renewals.of(position);
+    Doc subscribe = liveAt(position);
+    if (subscribe != null && subscribe.run.kind(subscribe.number) == Records.SUBSCRIBE) {
+      retire(position, subscribe, revision, at);
+    }
+    dropSubscribe(position, revision);
+  }
+
+  private void dropSubscribe(long position, Renewals.@Nullable Found revision) throws IOException {
     remove(Records.SUBSCRIBE, position, () -> {});
     end(revision);
+  }
+
+  /** Keeps a subscription's latest version if it alerts, or may and some node can tell. */
+  private void retire(long position, Doc subscribe, Renewals.@Nullable Found revision, long until) {
+    if (!formerSearches.keepsFrom(until, formatLevel.getAsInt())) {
+      return;
+    }
+    Doc latest = revision == null ? subscribe : new Doc(revision.run(), revision.doc());
+    long version = revision == null ? position : revision.position();
+    byte[] record = recordIfSound(latest.run, latest.number);
+    if (record == null ? !isScarred.test(version) : Revision.alerts(record)) {
+      formerSearches.add(latest.run, latest.number, version, until);
+      watcher.retired(position, until);
+    }
+  }
+
+  public FormerSearches formerSearches() {
+    return formerSearches;
   }
 
   /** Adds a {@link Revision} in the place of any that its subscribe has, if that is live. */
@@ -352,6 +387,7 @@ public final class Contents {
     Doc subscribe = subscribeOf(key);
     if (subscribe != null) {
       subscribe.run.states.renewed.set(subscribe.number);
+      retire(key.position(), subscribe, older, position);
     }
     if (subscribe != null || blanks.meet(key.position(), key.position())) {
       addBeside(position, revision);
@@ -670,6 +706,7 @@ public final class Contents {
     private final long subscribesThen = subscribes;
     private final long digestThen = digest;
     private final Blanks blanksThen = blanks;
+    private final FormerSearches.Saved formerThen = formerSearches.save();
     private final long[] supersededThen = superseded.toLongArray();
     private final Rewrite segments = rewriteOf(List.copyOf(segments(runs)));
     private final Rewrite tails;
@@ -693,7 +730,13 @@ public final class Contents {
         parts.add(new Image.Part(tails.segment, tails.carried));
       }
       return new Image(
-          postsThen, subscribesThen, supersededThen, List.copyOf(parts), digestThen, blanksThen);
+          postsThen,
+          subscribesThen,
+          supersededThen,
+          List.copyOf(parts),
+          digestThen,
+          blanksThen,
+          formerThen);
     }
   }
 

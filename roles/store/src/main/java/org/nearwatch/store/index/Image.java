@@ -16,13 +16,20 @@ import org.nearwatch.core.wire.WireWriter;
  *     it, and is 0 if it has to be worked out
  * @param blanks an image that has some is never sent, so only a checkpoint's file has them, after
  *     the grafts
+ * @param formerSearches they follow the blanks, wherever all of a checkpoint is written
  */
 public record Image(
-    long posts, long subscribes, long[] superseded, List<Part> parts, long digest, Blanks blanks) {
+    long posts,
+    long subscribes,
+    long[] superseded,
+    List<Part> parts,
+    long digest,
+    Blanks blanks,
+    FormerSearches.Saved formerSearches) {
   public static final Image EMPTY = new Image(0, 0, new long[0], List.of(), 0);
 
   public Image(long posts, long subscribes, long[] superseded, List<Part> parts, long digest) {
-    this(posts, subscribes, superseded, parts, digest, Blanks.NONE);
+    this(posts, subscribes, superseded, parts, digest, Blanks.NONE, FormerSearches.Saved.NONE);
   }
 
   /**
@@ -56,11 +63,40 @@ public record Image(
 
   private Image withEach(UnaryOperator<Part> change) {
     return new Image(
-        posts, subscribes, superseded, parts.stream().map(change).toList(), digest, blanks);
+        posts,
+        subscribes,
+        superseded,
+        parts.stream().map(change).toList(),
+        digest,
+        blanks,
+        formerSearches);
   }
 
   public Image with(Blanks others) {
-    return new Image(posts, subscribes, superseded, parts, digest, others);
+    return new Image(posts, subscribes, superseded, parts, digest, others, formerSearches);
+  }
+
+  public Image with(FormerSearches.Saved others) {
+    return new Image(posts, subscribes, superseded, parts, digest, blanks, others);
+  }
+
+  /** Writes what may follow it, where nothing else does. */
+  public void writeRest(WireWriter out) {
+    if (hasRest()) {
+      blanks.write(out);
+    }
+    if (formerSearches.isAny()) {
+      formerSearches.write(out);
+    }
+  }
+
+  private boolean hasRest() {
+    return blanks.areAny() || formerSearches.isAny();
+  }
+
+  public Image withRest(WireReader in) {
+    Image image = in.hasMore() ? with(Blanks.read(in)) : this;
+    return in.hasMore() ? image.with(FormerSearches.Saved.read(in)) : image;
   }
 
   public void write(WireWriter out) {
@@ -74,7 +110,7 @@ public record Image(
       long[] renewed = part.renewed.toLongArray();
       out.longs(renewed, renewed.length);
     }
-    if (blanks.areAny() || parts.stream().anyMatch(part -> part.grafts.size() > 0)) {
+    if (hasRest() || parts.stream().anyMatch(part -> part.grafts.size() > 0)) {
       parts.forEach(part -> part.grafts.write(out));
     }
   }

@@ -25,6 +25,9 @@ final class States {
    */
   final BitSet renewed = new BitSet();
 
+  /** Docs that age no further than {@link #AGED}. See {@link FormerSearches}. */
+  final BitSet held = new BitSet();
+
   private States(byte[] packed, int gone) {
     this.packed = packed;
     this.gone = gone;
@@ -46,6 +49,7 @@ final class States {
   States copy() {
     States copy = new States(packed.clone(), gone);
     copy.renewed.or(renewed);
+    copy.held.or(held);
     return copy;
   }
 
@@ -76,9 +80,9 @@ final class States {
     return gone;
   }
 
-  /** How many docs are in a state of removal. */
+  /** How many docs are in a state of removal, and are not held. */
   int count(int state) {
-    return count(packed, state);
+    return count(packed, state) - (int) held.stream().filter(doc -> of(doc) == state).count();
   }
 
   void remove(int doc) {
@@ -87,6 +91,7 @@ final class States {
 
   void take(int doc, States other, int otherDoc) {
     set(doc, other.of(otherDoc));
+    held.set(doc, other.held.get(otherDoc));
   }
 
   /** Brings every removed doc one state nearer to its end. */
@@ -94,11 +99,15 @@ final class States {
     for (int at = 0; at < packed.length; at++) {
       packed[at] += (byte) ((packed[at] ^ (packed[at] >> 1)) & LOW_BITS);
     }
+    held.stream().filter(this::isGone).forEach(doc -> set(doc, AGED));
     gone = count(packed, GONE);
   }
 
   /** Gives the docs whose states have changed since a copy was made. */
   void forEachChange(States copy, IntConsumer docs) {
+    BitSet heldOrLetGo = (BitSet) held.clone();
+    heldOrLetGo.xor(copy.held);
+    heldOrLetGo.stream().forEach(docs);
     for (int at = 0; at < copy.packed.length; at++) {
       int changed = packed[at] ^ copy.packed[at];
       for (int bits = (changed | (changed >> 1)) & LOW_BITS; bits != 0; bits &= bits - 1) {
