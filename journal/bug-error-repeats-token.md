@@ -15,7 +15,9 @@ Quoted values are cut at 60 characters, so part of a token may show. On a cluste
 The first fix that we built sought tokens among the words of the URL and the headers. A tester of the operator's tools then got three of 80 misplacements repeated: two were glued to other letters, and one was in a batch's body.
 The place to search was the error, and not the request.
 
-**Left.** A token with under 12 letters and digits is not hidden, since it could be one of the message's own words. `nearwatch keys` makes none so short.
+**Short tokens.** At first one with under 12 letters and digits was not hidden, since it could be one of the message's own words, and to hide that word would give it away. It is now hidden where an error repeats the request: in quotes, after "got", and in a field's path.
+Refusing short tokens would have locked out clusters that have them, and hiding all quotes would have cost their errors the bad value. A caller can tell from a 404 whether its 60 characters hold a token, so a short one is guessed up to 50 times as fast as by trying each.
+`TokensTest.aShortTokenIsHiddenWhereAnErrorRepeatsTheRequestAndOnlyThere` failed without this.
 
 **Test.** `SecurityTest.noErrorRepeatsAMisplacedToken`, `noErrorRepeatsATokenThatIsGluedToOtherLetters` and `noErrorRepeatsATokenThatIsAnIdInABatch`.
 

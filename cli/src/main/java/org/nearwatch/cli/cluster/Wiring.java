@@ -196,7 +196,7 @@ record Wiring(
               ? RaftLogNode.start(env, cluster, self, dir, keys)
               : new LogNode(env, cluster, self, replica -> new SoleConsensus(env, replica));
       case GATEWAY -> {
-        GatewayNode gateway = new GatewayNode(env, cluster, self);
+        GatewayNode gateway = new GatewayNode(env, cluster, self, new TodaysWords());
         if (isTrial) {
           gateway.lateWrites().allowTrial();
         }

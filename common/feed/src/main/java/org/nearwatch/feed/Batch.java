@@ -67,6 +67,7 @@ final class Batch {
           case STALE -> Status.STALE;
           case FENCED -> Status.FENCED;
           case EXPIRED -> Status.EXPIRED;
+          case OUTDATED -> Status.OUTDATED;
         };
     long at = in.varlong();
     SubscriptionKey key = verdict.isInFeed() && isSubscribe(write) ? readKey(in, write, at) : null;
@@ -109,6 +110,7 @@ final class Batch {
     for (int i = outcomes.size() - newest; i < outcomes.size(); i++) {
       Status status = outcomes.get(i).status();
       if (status == Status.UNKNOWN
+          || status == Status.OUTDATED
           || (status == Status.STALE && Edit.leads(writes.get(i).record(), 0))) {
         return status;
       }

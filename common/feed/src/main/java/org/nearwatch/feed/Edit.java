@@ -1,8 +1,11 @@
 package org.nearwatch.feed;
 
+import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.PostFacts;
+import org.nearwatch.core.record.PostSpeller;
 import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
@@ -108,8 +111,20 @@ public record Edit(
     return new Edit(readAt, null, false, 0, removes, null);
   }
 
-  /** Puts a {@link PostFacts.Reworded} post in the place of the one that it was made from. */
-  public static Edit rewording(long readAt, long position, byte[] old, byte[] post) {
+  /**
+   * Puts a {@link PostFacts.Reworded} post in the place of a live one, or gives null if that has
+   * the words of a format level.
+   *
+   * @param putAt where a sender last put or renewed it
+   */
+  public static @Nullable Edit rewording(
+      long readAt, long position, long putAt, byte[] old, PostSpeller speller, int level)
+      throws IOException {
+    byte[] today = speller.respell(old, level);
+    if (Arrays.equals(today, old)) {
+      return null;
+    }
+    byte[] post = PostFacts.rewording(today, position, old, putAt);
     Name id = Write.nameOf(Records.POST, Records.id(old, 0, old.length));
     return new Edit(readAt, id, false, 0, List.of(Removal.replaced(position, old)), post);
   }

@@ -16,6 +16,7 @@ import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Losses;
 import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.record.Terms;
+import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.Batch.Closed;
@@ -68,6 +69,7 @@ public final class FeedWriter {
   private static final Reply[] REPLIES = Reply.values();
 
   private final Loop loop;
+  private final FormatLevel level;
   private final List<LogLine> lines = new ArrayList<>();
   private final Loop.Timer sweeper;
   private final SequencedMap<Long, Request> unsent = new LinkedHashMap<>();
@@ -100,6 +102,7 @@ public final class FeedWriter {
 
   public FeedWriter(Env env, List<Address> logs) {
     loop = env.loop();
+    level = env.level();
     lastBarrierMillis = loop.nowMillis() - BARRIER_MILLIS;
     pauses = new Pauses(loop.nowMillis());
     nextWrite = loop.random().nextLong();
@@ -300,6 +303,8 @@ public final class FeedWriter {
     if (!fences.isEmpty()) {
       message.u8(3).list(fences, WriteFence.Span::write);
     }
+    request.levelAt = message.size();
+    message.u8(4).varint(Write.lowestLevel(batch.writes.subList(from, to)));
     if (leader != null && request.isBarrier()) {
       send(request, leader);
     } else {
@@ -324,7 +329,10 @@ public final class FeedWriter {
     sent.put(request.id, request);
     sentBytes += request.message.size();
     arrivals.sent(request.id);
-    link.send(request.message.array(), 0, request.message.size());
+    // A detour keeps the version of the level at which it was opened.
+    boolean namesLevel =
+        WriteProtocol.namesLevels(link.version()) || level.current() >= WriteProtocol.NAMING_LEVEL;
+    link.send(request.message.array(), 0, namesLevel ? request.message.size() : request.levelAt);
   }
 
   /** Turns to another leader, or none, and puts what is unanswered back in line, oldest first. */
@@ -523,6 +531,9 @@ public final class FeedWriter {
 
     /** How far the feed was known to go before this, or a stray that it follows, was first sent. */
     long seen;
+
+    /** Where the message ends for a log node that takes no level. */
+    int levelAt;
 
     boolean followsStray;
     int sends;

@@ -70,6 +70,8 @@ public record Outcome(
     ENDED,
     /** A revision that names another owner than its subscription's. Nothing was stored. */
     OTHER_OWNER,
+    /** It, or a write beside it, was prepared for another format level. Nothing was stored. */
+    OUTDATED,
     /** No leader answered in time. It may have been stored, or may yet be. */
     UNKNOWN
   }
@@ -123,6 +125,7 @@ public record Outcome(
   public boolean stopsLaterWrites() {
     return status == Status.UNKNOWN
         || status == Status.STALE
+        || status == Status.OUTDATED
         || status == Status.NO_STORE
         || status == Status.OVER_SHARE
         || status == Status.DISK_FULL;

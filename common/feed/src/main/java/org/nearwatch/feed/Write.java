@@ -20,6 +20,9 @@ public final class Write {
   /** The longest {@link Edit}. With a request that is nearly closed, it still fits into one. */
   public static final int MAX_EDIT_BYTES = 2 << 20;
 
+  /** The {@link #level} of a write that means the same at every one. */
+  public static final int ANY_LEVEL = 0;
+
   private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(Bytes::sha256);
 
   /**
@@ -32,14 +35,15 @@ public final class Write {
   public record Draft(byte[] id, Edit.Name name, byte @Nullable [] post, long content) {}
 
   private final byte[] record;
-  private final boolean keyed;
-  private final long key;
+  private boolean keyed;
+  private long key;
   private final long check;
-  private final long digest;
+  private long digest;
   private @Nullable Write secondAsk;
   private @Nullable Draft draft;
   private @Nullable WriteFence fence;
   private boolean hasNewId;
+  private int level = ANY_LEVEL;
   private Outcome.@Nullable Stray stray;
 
   /**
@@ -108,6 +112,34 @@ public final class Write {
     fence = write.fence;
     hasNewId = write.hasNewId;
     stray = write.stray;
+    level = write.level;
+  }
+
+  /**
+   * Notes the format level by whose rules this write was just made, and gives it back. The log then
+   * takes it at no other.
+   */
+  public Write preparedFor(int formatLevel) {
+    level = formatLevel;
+    if (secondAsk != null) {
+      secondAsk.level = formatLevel;
+    }
+    return this;
+  }
+
+  public int level() {
+    return level;
+  }
+
+  /** The lowest that any of them was prepared for, or {@link #ANY_LEVEL}. */
+  static int lowestLevel(List<Write> writes) {
+    int lowest = ANY_LEVEL;
+    for (Write write : writes) {
+      if (write.level != ANY_LEVEL && (lowest == ANY_LEVEL || write.level < lowest)) {
+        lowest = write.level;
+      }
+    }
+    return lowest;
   }
 
   /**
@@ -251,6 +283,15 @@ public final class Write {
   public Write as(Edit edit) {
     byte kind = Records.kind(record, 0) == Records.POST ? Records.REPOST : Records.EDIT;
     return new Write(this, checked(edit.toRecord(kind)), check);
+  }
+
+  /** This edit, of which any other with this name is a duplicate. */
+  public Write knownAs(Edit.Name name) {
+    var named = new Write(this, record, name.check());
+    named.key = name.key();
+    named.digest = -1;
+    named.keyed = true;
+    return named;
   }
 
   /** What to send after a conflict before believing it, if anything. */

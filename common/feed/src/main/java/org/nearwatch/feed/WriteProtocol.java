@@ -9,7 +9,8 @@ import org.nearwatch.core.wire.Format;
  *   to the log     id, count, then for each write: fingerprint, length, record; then a
  *                  byte of 1, if the subscribes that are not retries are to be refused, or
  *                  a byte of 2 and some groups, if those that fall into one are to be rejected;
- *                  then a byte of 3 and some {@link WriteFence.Span}s, if any write has a fence
+ *                  then a byte of 3 and some {@link WriteFence.Span}s, if any write has a fence;
+ *                  from version 9, a byte of 4 and the {@link Write#level} of the writes
  *   LEADING        term, the feed's end, the retry window, the last position whose retry key is
  *                  forgotten: send here, and again what has no answer
  *   NOT_LEADING
@@ -29,7 +30,10 @@ public final class WriteProtocol {
   /** The format level from which the log takes claims and keeps to fences. */
   public static final int FENCE_LEVEL = 2;
 
-  public static final Format SERVICE = new Format("feed-write", 8);
+  /** The format level from which the log turns away writes that were prepared for another. */
+  public static final int NAMING_LEVEL = 4;
+
+  public static final Format SERVICE = new Format("feed-write", 8).raisedAt(NAMING_LEVEL);
 
   /** Often enough that a writer gives up a dead link well before its writes time out. */
   public static final long ALIVE_MILLIS = 250;
@@ -60,7 +64,7 @@ public final class WriteProtocol {
     REFUSED,
     /**
      * Not looked at, since another write of the request shows that it was applied before, or since
-     * the request may have lost its fences on the way.
+     * the request may have lost its fences or its level on the way.
      */
     PASSED_OVER,
     /**
@@ -69,7 +73,9 @@ public final class WriteProtocol {
     STALE,
     FENCED,
     /** A new subscribe whose expiry has passed. */
-    EXPIRED;
+    EXPIRED,
+    /** Its request was prepared for another format level than the plan's. */
+    OUTDATED;
 
     public boolean isInFeed() {
       return this == STORED || this == SAME_ATTEMPT || this == DUPLICATE;
@@ -77,4 +83,9 @@ public final class WriteProtocol {
   }
 
   private WriteProtocol() {}
+
+  /** Whether every request on a link of this version names its level. */
+  public static boolean namesLevels(int version) {
+    return version >= SERVICE.at(NAMING_LEVEL).version();
+  }
 }

@@ -2,6 +2,7 @@ package org.nearwatch.gateway;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,6 +27,7 @@ import org.nearwatch.core.cluster.Clocks;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.record.PostFacts;
+import org.nearwatch.core.record.PostSpeller;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.Renewal;
@@ -53,6 +55,9 @@ import org.nearwatch.storage.Stored;
  *
  * <p>So is a subscription that is to be changed. If that change must not be stored, its draft is
  * sent as it is. The log calls that stale, unless it is the retry of one that was stored.
+ *
+ * <p>A post that still has an earlier release's words is reworded before it is replaced, since an
+ * alert's cause comes from comparing the two.
  */
 final class Editor {
   /*
@@ -90,6 +95,7 @@ final class Editor {
   private final ToIntFunction<byte[]> shardOf;
   private final LongSupplier feedEnd;
   private final Supplier<Plan> plan;
+  private final PostSpeller speller;
   private final SilentShards silent;
   private final LongPredicate mayBeAbandoned;
   private long racesLost;
@@ -104,12 +110,14 @@ final class Editor {
       ToIntFunction<byte[]> shardOf,
       LongSupplier feedEnd,
       Supplier<Plan> plan,
+      PostSpeller speller,
       LongPredicate mayBeAbandoned) {
     this.loop = loop;
     this.store = store;
     this.shardOf = shardOf;
     this.feedEnd = feedEnd;
     this.plan = plan;
+    this.speller = speller;
     silent = new SilentShards(store, shardOf);
     this.mayBeAbandoned = mayBeAbandoned;
   }
@@ -234,6 +242,22 @@ final class Editor {
         : Removal.of(old.position(), post, Removal.Reason.REPLACED);
   }
 
+  /** Null if the post has today's words, or is left to the sweep. */
+  private @Nullable Write rewordingOf(Stored old, long readAt) {
+    int level = plan.get().level();
+    if (StandIn.is(old.record())
+        || PostFacts.expiresAtMillis(old.record(), 0) <= loop.wallMillis()) {
+      return null;
+    }
+    try {
+      Edit edit = Edit.rewording(readAt, old.position(), old.putAt(), old.record(), speller, level);
+      return edit == null ? null : new Write(edit.toRecord(), null).preparedFor(level);
+    } catch (IOException e) {
+      // No store node can reword it either, and only its replacement ends that.
+      return null;
+    }
+  }
+
   /** One batch. Each run takes it from the first write without an outcome to an id that repeats. */
   private final class Job {
     private final List<Write> writes;
@@ -254,6 +278,10 @@ final class Editor {
     /** What the run's revisions are told that are only sent in case they are retries. */
     private final Map<Integer, Outcome> refusals = new HashMap<>();
 
+    /** While there are any, these are sent in place of the run. */
+    private final List<Write> rewordings = new ArrayList<>();
+
+    private @Nullable EarlyRepeats repeats;
     private int openLookups;
     private long runBytes;
 
@@ -283,6 +311,8 @@ final class Editor {
       drafts.clear();
       unseen.clear();
       refusals.clear();
+      rewordings.clear();
+      repeats = plan.get().level() < Edit.CONTENT_LEVEL ? new EarlyRepeats() : null;
       int lookups = 0;
       for (Write write : writes.subList(outcomes.size(), writes.size())) {
         Write.Draft draft = draftOf(write);
@@ -403,12 +433,30 @@ final class Editor {
       } else if (madeAt(index) > 0) {
         revise(index, live, readAt, first);
       } else if (isPost(index)) {
-        hold(index, replace(draft(index), live, readAt, index < run.size() - 1), first);
+        Edit edit = replace(draft(index), live, readAt, index < run.size() - 1);
+        hold(index, edit, first);
+        rewordFirst(index, edit, live);
       } else {
         Edit edit = edit(draft(index), live, readAt, index < run.size() - 1, beganMillis);
         lifeEnds.put(outcomes.size() + index, LifeEnd.of(draft(index), edit, live));
-        boolean hasContent = plan.get().level() >= Edit.CONTENT_LEVEL;
-        hold(index, hasContent ? edit.knownBy(draft(index).content()) : edit, first);
+        hold(index, repeats == null ? edit.knownBy(draft(index).content()) : edit, first);
+        if (repeats != null && draft(index).content() != 0 && index < sendable) {
+          run.set(index, repeats.guard(index, run.get(index), draft(index), edit));
+        }
+        rewordFirst(index, edit, live);
+      }
+    }
+
+    private void rewordFirst(int index, Edit edit, List<Stored> live) {
+      byte[] post = edit.post();
+      boolean isNews = post != null && !live.isEmpty() && PostFacts.origin(post) == null;
+      if (plan.get().oldSpellings() && isNews && index < sendable) {
+        Write rewording = rewordingOf(live.getLast(), edit.readAt());
+        if (rewording != null) {
+          rewordings.add(rewording);
+          runBytes += rewording.record().length;
+          heldBytes += rewording.record().length;
+        }
       }
     }
 
@@ -471,8 +519,23 @@ final class Editor {
         end(UNKNOWN);
       } else if (sendable == 0) {
         answered(List.of());
+      } else if (!rewordings.isEmpty()) {
+        log.append(rewordings, this::reworded);
+      } else if (repeats != null) {
+        repeats.append(run.subList(0, sendable), log, feedEnd, this::answered);
       } else {
         log.append(run.subList(0, sendable), this::answered);
+      }
+    }
+
+    private void reworded(List<Outcome> answers) {
+      release();
+      hasLostRace = true;
+      Outcome stop = Outcome.firstStop(answers);
+      if (stop == null || stop.status() == Status.STALE || stop.status() == Status.UNKNOWN) {
+        goOn();
+      } else {
+        end(stop);
       }
     }
 
@@ -503,7 +566,13 @@ final class Editor {
         end(stop);
       } else if (!lostRace && obstacle != null) {
         end(new Outcome(Status.NO_STORE, 0, null, obstacle));
-      } else if (outcomes.size() < writes.size()
+      } else {
+        goOn();
+      }
+    }
+
+    private void goOn() {
+      if (outcomes.size() < writes.size()
           && isAwaited.getAsBoolean()
           && loop.nowMillis() - beganMillis < GatewayNode.PATIENCE_MILLIS) {
         startRun();

@@ -35,6 +35,7 @@ import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.PostFacts;
+import org.nearwatch.core.record.PostSpeller;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Revision;
 import org.nearwatch.core.record.SubscribeFacts;
@@ -122,6 +123,9 @@ public final class GatewayNode implements Node {
   /** Serves reads, and tells how far every copy has come. */
   private DeliveryClient delivery;
 
+  /** It outlasts a leap, at which the plan is dropped, for the writes that are under way. */
+  private Plan lastPlan = Plan.EMPTY;
+
   private volatile @Nullable Seal seal;
   private volatile boolean logIsBehind;
   private volatile @Nullable Problem whileUninformed;
@@ -130,10 +134,16 @@ public final class GatewayNode implements Node {
 
   /** Starts a gateway whose reads and watches may fill part of this process's heap. */
   public GatewayNode(Env env, ClusterSpec cluster, NodeSpec self) {
-    this(env, cluster, self, limitsForHeap(RoleHeap.bytes(Role.GATEWAY)));
+    this(env, cluster, self, PostSpeller.NONE);
   }
 
-  public GatewayNode(Env env, ClusterSpec cluster, NodeSpec self, DeliveryLimits limits) {
+  /** The same, for a cluster whose posts may have an earlier release's words. */
+  public GatewayNode(Env env, ClusterSpec cluster, NodeSpec self, PostSpeller speller) {
+    this(env, cluster, self, limitsForHeap(RoleHeap.bytes(Role.GATEWAY)), speller);
+  }
+
+  public GatewayNode(
+      Env env, ClusterSpec cluster, NodeSpec self, DeliveryLimits limits, PostSpeller speller) {
     this.loop = env.loop();
     level = env.level();
     this.self = self;
@@ -161,7 +171,8 @@ public final class GatewayNode implements Node {
             store::lookUp,
             store::shardOf,
             writer::position,
-            plans::plan,
+            () -> lastPlan,
+            speller,
             writer::mayBeAbandoned);
     plans.relayWhile(roster::isCutOff);
     pages = new FeedPages(env, cluster.logAddresses(), writer, alertReaders::oldest);
@@ -277,13 +288,16 @@ public final class GatewayNode implements Node {
       long takenMillis,
       BooleanSupplier isAwaited,
       Consumer<List<Outcome>> done) {
-    int posts = Write.count(writes, Records.POST);
-    if (posts < writes.size() && !fitPlan(writes)) {
-      // Whole, or its posts would stand before the subscribes that its sender must try again.
-      Outcome rejected = new Outcome(Outcome.Status.REJECTED, 0, null);
-      loop.execute(() -> done.accept(Collections.nCopies(writes.size(), rejected)));
+    if (plans.plan().lanes().isEmpty()) {
+      return Keeping.noPlan();
+    }
+    if (!fitPlan(writes)) {
+      // Whole, or some would stand before those that their sender must prepare again.
+      Outcome outdated = new Outcome(Outcome.Status.OUTDATED, 0, null);
+      loop.execute(() -> done.accept(Collections.nCopies(writes.size(), outdated)));
       return null;
     }
+    int posts = Write.count(writes, Records.POST);
     logIsBehind = writer.isFull();
     if (logIsBehind) {
       return logRefusal;
@@ -314,7 +328,7 @@ public final class GatewayNode implements Node {
     FairShare.Log edits =
         (piece, answered) ->
             editor.send(
-                expiries.dated(piece, plans.plan(), doubtful),
+                expiries.dated(piece, lastPlan, doubtful),
                 beganMillis,
                 isAwaited,
                 revision -> objectionTo(revision, noRoom),
@@ -341,7 +355,7 @@ public final class GatewayNode implements Node {
 
   /** What the log does for a subscribe, which it cannot see in an edit. */
   private @Nullable Outcome objectionTo(byte[] revision, RoomGate.@Nullable Refusal noRoom) {
-    Group group = plans.plan().locate(Records.key(revision, 0, 0));
+    Group group = lastPlan.locate(Records.key(revision, 0, 0));
     if (SubscribeFacts.expiresAtMillis(revision, Revision.searchAt(revision, 0)) <= time.millis()) {
       return new Outcome(Outcome.Status.EXPIRED, 0, null);
     }
@@ -640,16 +654,13 @@ public final class GatewayNode implements Node {
     writer.closeGroups(lostGroups.unserved(), lostGroups.refusal());
   }
 
-  /** A subscribe that was parsed before the first plan may lack the spares that it must have. */
   private boolean fitPlan(List<Write> writes) {
-    Plan plan = plans.plan();
     for (Write write : writes) {
-      if (Records.kind(write.record(), 0) == Records.SUBSCRIBE
-          && SubscribeFacts.needsStore(write.record(), 0) != plan.hasStore()) {
+      if (write.level() != Write.ANY_LEVEL && write.level() != lastPlan.level()) {
         return false;
       }
     }
-    return !plan.lanes().isEmpty();
+    return true;
   }
 
   private @Nullable String whyUnable() {
@@ -727,6 +738,7 @@ public final class GatewayNode implements Node {
     }
     store.onPlan(plan);
     if (!plan.lanes().isEmpty()) {
+      lastPlan = plan;
       keeps =
           new Keeping(plan.hasStore() ? Keeping.Store.PRESENT : Keeping.Store.ABSENT, plan.level());
     }

@@ -20,6 +20,11 @@ public record Keeping(Store store, int level) {
     PRESENT
   }
 
+  /** Whether a finalize may still raise the level. */
+  public boolean mayRise() {
+    return level < NEWEST;
+  }
+
   public boolean hasStore() {
     return store == Store.PRESENT;
   }
@@ -51,8 +56,18 @@ public record Keeping(Store store, int level) {
   public void requireStore(String asked) {
     if (store == Store.ABSENT) {
       throw new Problem(409, asked + " needs a store, and this cluster has no store nodes");
-    } else if (store == Store.UNDECIDED) {
-      throw Problem.unavailable("the cluster has no plan yet; nothing was stored");
     }
+    requirePlan();
+  }
+
+  /** Throws a {@link Problem} until the first plan has said by which rules a write is read. */
+  public void requirePlan() {
+    if (store == Store.UNDECIDED) {
+      throw noPlan();
+    }
+  }
+
+  static Problem noPlan() {
+    return Problem.unavailable("the cluster has no plan yet; nothing was stored");
   }
 }

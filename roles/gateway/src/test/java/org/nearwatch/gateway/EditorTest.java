@@ -3,6 +3,7 @@ package org.nearwatch.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -34,6 +35,7 @@ import org.nearwatch.gateway.json.Answers;
 import org.nearwatch.gateway.json.JsonOut;
 import org.nearwatch.gateway.json.Line;
 import org.nearwatch.gateway.json.RecordJson;
+import org.nearwatch.gateway.json.Resplitter;
 import org.nearwatch.gateway.json.WriteParser;
 import org.nearwatch.log.Samples;
 import org.nearwatch.log.SimLog;
@@ -61,6 +63,7 @@ class EditorTest {
   private int mostLive;
   private Plan plan = Plan.EMPTY;
   private final List<Integer> removedAttributes = new ArrayList<>();
+  private final List<String> removedWords = new ArrayList<>();
   private long lifeEndMillis;
   private String unreachableId = "";
   private long probeMillis = 10;
@@ -75,6 +78,7 @@ class EditorTest {
                   live.put(position, Arrays.copyOfRange(data, at, at + length));
                 } else if (Records.kind(data, at) == Records.REMOVE) {
                   assertThat(live.remove(Removal.post(data, at))).isNotNull();
+                  removedWords.add(wordsOf(Arrays.copyOfRange(data, at, at + length)));
                   removedAttributes.add(
                       PostFacts.readAttributes(Removal.attributes(data, at)).size());
                 } else if (Renewal.is(data, at, length)) {
@@ -214,6 +218,41 @@ class EditorTest {
 
     assertThat(answers.getFirst()).contains("428");
     assertThat(live).hasSize(1);
+  }
+
+  @Test
+  void beforeTheThirdLevelAKeylessRepeatUndoesNoLaterWriteEither() {
+    raiseLevel();
+    var gateway = new Gateway(1);
+    gateway.run(put("a", "one"), withdraw("b"));
+    assertThat(gateway.run(put("a", "one"), withdraw("b"))).doesNotContain("428");
+    gateway.run(withdraw("a"), put("b", "two"));
+    var standing = List.copyOf(live.keySet());
+
+    assertThat(gateway.run(put("a", "one"), withdraw("b"))).containsExactly("428", "428");
+    assertThat(live.keySet()).hasSize(1).containsExactlyElementsOf(standing);
+  }
+
+  @Test
+  void aKeylessRepeatUndoesNothingThoughTheUpgradeWasFinalizedSinceItsFirstTry() {
+    raiseLevel();
+    var gateway = new Gateway(1);
+    gateway.run(put("a", "one"));
+    gateway.run(put("a", "two"));
+    log.propose(
+        new PlanChange(plan.version(), List.of(new Step.SetLevel(WriteProtocol.NAMING_LEVEL))));
+
+    assertThat(gateway.run(put("a", "one"))).containsExactly("428");
+  }
+
+  @Test
+  void aPostWithOldWordsIsRewordedBeforeAnEditIsComparedWithIt() {
+    new Gateway(2).run(put("a", "sofa"));
+    var gateway = atThirdLevel();
+    String cheaper = put("a", "sofa").replace("{", "{'attributes':{'price':9},");
+
+    assertThat(gateway.run(cheaper).getFirst()).contains("replaced");
+    assertThat(removedWords).containsExactly("sofa", "sofa\ncouch");
   }
 
   private Gateway atThirdLevel() {
@@ -400,9 +439,10 @@ class EditorTest {
     List<Gateway> gateways = IntStream.rangeClosed(1, 4).mapToObj(Gateway::new).toList();
     List<String> answers = new ArrayList<>();
     for (int i = 0; i < gateways.size(); i++) {
+      String withdrawal = withdraw("a").replace("{", "{'key':'" + i + "',");
       gateways
           .get(i)
-          .send(answers, put("a", "first of " + i), withdraw("a"), put("a", "last of " + i));
+          .send(answers, put("a", "first of " + i), withdrawal, put("a", "last of " + i));
     }
     world.await("all answers", 10_000, () -> answers.size() == 12);
 
@@ -537,6 +577,21 @@ class EditorTest {
     return IntStream.range(0, LONG_POSTS).mapToObj(i -> withdraw("p" + i)).toArray(String[]::new);
   }
 
+  /** Plays a release that also finds a sofa as a couch. */
+  private static byte[] respell(byte[] post, int level) throws IOException {
+    var splitter = new Resplitter();
+    splitter.read(post);
+    String words = wordsOf(post);
+    return words.equals("sofa")
+        ? splitter.record("sofa\ncouch".getBytes(UTF_8), PostFacts.of(post, 0))
+        : post;
+  }
+
+  private static String wordsOf(byte[] record) {
+    int from = Records.wordsFrom(record, 0);
+    return new String(record, from, Records.wordsTo(record, 0) - from, UTF_8);
+  }
+
   private void raiseLevel() {
 
     log.propose(new PlanChange(1, List.of(new Step.SetLevel(Edit.LEVEL))));
@@ -577,6 +632,7 @@ class EditorTest {
               this::shardOf,
               writer::position,
               () -> plan,
+              EditorTest::respell,
               writer::mayBeAbandoned);
     }
 

@@ -3,11 +3,13 @@ package org.nearwatch.log;
 import java.util.List;
 import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.Edit;
 import org.nearwatch.feed.Fingerprint;
+import org.nearwatch.feed.Write;
 import org.nearwatch.feed.WriteFence;
 import org.nearwatch.feed.WriteProtocol;
 
@@ -27,15 +29,16 @@ final class CheckedWrites {
   private final int count;
   private boolean adds;
   private boolean ends;
-  private boolean needsLevel2;
+  private int neededLevel;
 
   /**
    * Reads a request from past its id.
    *
-   * @param keepsFences whether entries may have them yet
+   * @param level the format level at which entries are written
+   * @param namesLevel whether its link is of a release that always names the writes' level
    * @throws MalformedException if it is not well-formed
    */
-  CheckedWrites(WireReader in, boolean keepsFences) {
+  CheckedWrites(WireReader in, int level, boolean namesLevel) {
     if (in.remaining() > WriteProtocol.MAX_REQUEST_BYTES) {
       throw new MalformedException("a request of " + in.remaining() + " bytes is too long");
     }
@@ -47,15 +50,16 @@ final class CheckedWrites {
       check(in.array(), in.skip(length), length);
     }
     to = in.offset();
-    head = readHead(in, keepsFences && count > 0);
+    head = readHead(in, count > 0 ? level : FormatLevel.FIRST, namesLevel);
   }
 
   boolean isEmpty() {
     return count == 0;
   }
 
-  boolean needsLevel2() {
-    return needsLevel2;
+  /** No entry below this format level may hold them. */
+  int neededLevel() {
+    return neededLevel;
   }
 
   /** Whether it has any write but a plan record. */
@@ -77,7 +81,9 @@ final class CheckedWrites {
     boolean brings = brings(data, at, length);
     adds |= brings;
     ends |= !brings;
-    needsLevel2 |= data[at] == Records.CLAIM || data[at] == Records.RESPELL;
+    if (data[at] == Records.CLAIM || data[at] == Records.RESPELL) {
+      neededLevel = WriteProtocol.FENCE_LEVEL;
+    }
   }
 
   /** Whether a write brings a post or a subscription. Others end one, or keep results whole. */
@@ -93,9 +99,10 @@ final class CheckedWrites {
   }
 
   /** Reads what follows the last write. */
-  private byte[] readHead(WireReader in, boolean keepsFences) {
+  private byte[] readHead(WireReader in, int level, boolean namesLevel) {
     WireWriter item = new WireWriter(1).u8(Entry.Item.WRITES.ordinal());
     List<WriteFence.Span> fences = List.of();
+    int preparedFor = namesLevel || !adds ? Write.ANY_LEVEL : WriteProtocol.NAMING_LEVEL - 1;
     for (int last = 0; in.hasMore(); ) {
       int part = in.u8();
       if (part == 1 && last == 0) {
@@ -105,6 +112,9 @@ final class CheckedWrites {
         item.list(in.list(WireReader::varint), (group, out) -> out.varint(group));
       } else if (part == 3 && last < 3) {
         fences = in.list(WriteFence.Span::read);
+      } else if (part == 4 && last < 4) {
+        preparedFor = in.varint();
+        neededLevel = Math.max(neededLevel, preparedFor);
       } else {
         throw new MalformedException("a request goes on past its last write");
       }
@@ -114,7 +124,10 @@ final class CheckedWrites {
       throw new MalformedException("a fence lies outside its request's writes");
     }
     WireWriter out = new WireWriter(item.size() + 2);
-    if (keepsFences) {
+    if (level >= WriteProtocol.NAMING_LEVEL) {
+      out.u8(Entry.Item.LEVEL.ordinal()).varint(preparedFor);
+    }
+    if (level >= WriteProtocol.FENCE_LEVEL) {
       out.u8(Entry.Item.FENCES.ordinal()).list(fences, WriteFence.Span::write);
     }
     return out.raw(item.array(), 0, item.size()).toBytes();

@@ -24,13 +24,15 @@ import org.nearwatch.feed.WriteFence;
  *   FENCES    the {@link WriteFence.Span}s of the next item's writes. From version 4, and where the rules
  *             keep epochs, no write is stored without it
  *   PASSED    at least so many milliseconds since the entry before, by a steady clock. From version 4
+ *   LEVEL     the format level that the next item's writes were prepared for, or 0 for any. From
+ *             version 5, and from level 4 no write is stored without it
  * </pre>
  *
  * <p>The id lets the node that proposed an entry know it again. Before version 3, a fingerprint has
  * no digest.
  */
 public final class Entry {
-  static final Format FORMAT = new Format("feed-entry", 3).raisedAt(2);
+  static final Format FORMAT = new Format("feed-entry", 3).raisedAt(2).raisedAt(4);
 
   enum Item {
     WRITES,
@@ -42,7 +44,8 @@ public final class Entry {
     LEAP_PAST,
     RUN,
     FENCES,
-    PASSED
+    PASSED,
+    LEVEL
   }
 
   private Entry() {}
@@ -76,6 +79,7 @@ public final class Entry {
           case RULES -> Rules.read(in);
           case RUN -> in.i64();
           case PASSED -> in.varlong();
+          case LEVEL -> in.varint();
           case FENCES -> in.list(WriteFence.Span::read);
           case SEAL_KEY -> in.bytes();
           case WRITES, WRITES_BUT_SUBSCRIBES -> any = in.varint() > 0;

@@ -349,10 +349,10 @@ final class EntryBatcher {
       }
       long id = in.varlong();
       writers.replace(link, id);
-      boolean fences = level.current() >= WriteProtocol.FENCE_LEVEL;
-      var writes = new CheckedWrites(in, fences);
+      int current = level.current();
+      var writes = new CheckedWrites(in, current, WriteProtocol.namesLevels(link.version()));
       String refusal = refusals.apply(writes);
-      if (!fences && writes.needsLevel2()) {
+      if (writes.neededLevel() > current) {
         // No entry may hold it until this node has applied the finalize that its writer has seen.
         link.send(new WireWriter().u8(Reply.BUSY.ordinal()).varint(id));
       } else if (refusal != null) {

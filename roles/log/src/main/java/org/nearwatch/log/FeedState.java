@@ -32,7 +32,9 @@ import org.nearwatch.feed.History;
 import org.nearwatch.feed.Runs;
 import org.nearwatch.feed.SourceClaim;
 import org.nearwatch.feed.SourceId;
+import org.nearwatch.feed.Write;
 import org.nearwatch.feed.WriteFence;
+import org.nearwatch.feed.WriteProtocol;
 import org.nearwatch.feed.WriteProtocol.Verdict;
 
 /**
@@ -87,6 +89,9 @@ final class FeedState {
 
   /** Those of the entry's next writes; null unless an item has named them. */
   private @Nullable List<WriteFence.Span> fences;
+
+  /** The format level that those were prepared for; negative unless an item has named it. */
+  private int preparedFor = -1;
 
   private WireWriter records = new WireWriter(0);
   private int tickFrom;
@@ -263,6 +268,7 @@ final class FeedState {
           }
         }
         case FENCES -> fences = in.list(WriteFence.Span::read);
+        case LEVEL -> preparedFor = in.varint();
         case PASSED -> {
           long millis = in.varlong();
           epochs.pass(rules.keepEpochs() ? millis : 0);
@@ -324,8 +330,12 @@ final class FeedState {
             && wasApplied(new WireReader(data, in.offset(), in.remaining()));
     // Nearly every request is fresh. Its writes can then only repeat each other.
     long searchedAfter = fresh ? ordinal : RetryKeys.ABSENT;
-    // A leader that has yet to apply a finalize drops fences, though a claim may be in the log.
-    boolean mayLackFences = rules.keepEpochs() && fences == null;
+    // A leader that has yet to apply a finalize drops the fences or the level of a request.
+    boolean checksLevel = plan.level() >= WriteProtocol.NAMING_LEVEL;
+    boolean mayLackHead =
+        (rules.keepEpochs() && fences == null) || (checksLevel && preparedFor < 0);
+    boolean outdated = checksLevel && preparedFor != Write.ANY_LEVEL && preparedFor != plan.level();
+    preparedFor = -1;
     BitSet fenced = takeFences();
     boolean heldUp = false;
     for (int index = 0, count = in.varint(); index < count; index++) {
@@ -338,8 +348,10 @@ final class FeedState {
       Verdict verdict;
       if (found == RetryKeys.ABSENT && !admits && Records.kind(data, at) == Records.SUBSCRIBE) {
         verdict = Verdict.REFUSED;
-      } else if (found == RetryKeys.ABSENT && (spent || mayLackFences)) {
+      } else if (found == RetryKeys.ABSENT && (spent || mayLackHead)) {
         verdict = Verdict.PASSED_OVER;
+      } else if (found == RetryKeys.ABSENT && outdated) {
+        verdict = Verdict.OUTDATED;
       } else if (found == RetryKeys.ABSENT && fenced.get(index)) {
         verdict = Verdict.FENCED;
       } else if (found == RetryKeys.ABSENT) {
@@ -507,7 +519,7 @@ final class FeedState {
     if (recent.isStale(edit, read) || lacksOldAttributes(edit)) {
       return Verdict.STALE;
     }
-    boolean withheld = keyless.mayUndo(edit);
+    boolean withheld = keyless.mayUndo(edit, plan.level());
     // Before new rows can push a remove out of the window.
     List<byte[]> removes = recent.stillDue(edit.removes(), read);
     for (KeylessEdits.Trace trace : keyless.tracesOf(edit, withheld)) {

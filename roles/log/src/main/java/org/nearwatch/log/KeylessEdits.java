@@ -13,6 +13,12 @@ import org.nearwatch.feed.Edit;
  * end a keyless one's, so callers that always give keys use no positions for this.
  */
 final class KeylessEdits {
+  /**
+   * From this format level, the row of an edit that a gateway named by its content, before there
+   * were traces, counts as overtaken. It has a retry's check, and no turns follow it.
+   */
+  private static final int EARLY_ROWS_LEVEL = 4;
+
   private static final long TURN = 0x69645f7475726e5fL;
 
   /**
@@ -33,7 +39,7 @@ final class KeylessEdits {
   }
 
   /** Whether it would change something, an equal one came before, and another write came since. */
-  boolean mayUndo(Edit edit) {
+  boolean mayUndo(Edit edit, int level) {
     Edit.Name id = edit.id();
     if (id == null || edit.content() == 0 || !edit.changesAnything()) {
       return false;
@@ -41,6 +47,7 @@ final class KeylessEdits {
     long equal = keys.find(edit.content(), id.check());
     return equal != RetryKeys.ABSENT
         && (!stands(equal)
+            || (level >= EARLY_ROWS_LEVEL && keys.check(equal) != id.check())
             || keys.find(keyOfTurn(id), id.check(), equal + 1) != RetryKeys.ABSENT
             || keys.find(id.key(), id.check(), equal) != RetryKeys.ABSENT);
   }

@@ -2,7 +2,6 @@ package org.nearwatch.store;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,16 +36,8 @@ final class Reworder {
   private static final int EDITS_A_MILLISECOND = 2;
   private static final long REST_MILLIS = 500;
 
-  /** Posts that gateways split before they heard of the level arrive well within this. */
-  private static final long LATE_POSTS_MILLIS = 10_000;
-
   /** How far the posts of one shard have been seen to. */
   private static final class Progress {
-    /** The posts after this position have today's words, once it {@link #isFixed}. */
-    long end;
-
-    boolean isFixed;
-
     /** The last position that the present pass has come to. */
     long at;
 
@@ -67,10 +58,12 @@ final class Reworder {
   private final PostSpeller speller;
   private final Map<Integer, Progress> shards = new HashMap<>();
 
-  /** The first plan that called for this, or null while none does. */
+  /**
+   * The first plan that called for this, or null while none does. The log takes no post with old
+   * words after it.
+   */
   private @Nullable Plan cause;
 
-  private long causeSeenMillis;
   private int current = -1;
   private long reworded;
 
@@ -99,7 +92,6 @@ final class Reworder {
       // A leap may have lost rewordings.
       cause = plan;
       shards.clear();
-      causeSeenMillis = env.loop().nowMillis();
       if (writer == null) {
         writer = new FeedWriter(env, logs);
         goOnIn(PAUSE_MILLIS);
@@ -117,22 +109,11 @@ final class Reworder {
       writer = null;
       return;
     }
-    moveEnds(cause);
     ShardCopy copy = isDiskFull() ? null : nextCopy();
     if (copy == null) {
       goOnIn(REST_MILLIS);
     } else {
-      readPage(copy, progressOf(copy), cause.level());
-    }
-  }
-
-  private void moveEnds(Plan since) {
-    for (ShardCopy copy : copies.values()) {
-      Progress progress = progressOf(copy);
-      if (copy.isLive() && !progress.isFixed) {
-        progress.end = Math.max(since.position(), copy.position());
-        progress.isFixed = env.loop().nowMillis() - causeSeenMillis >= LATE_POSTS_MILLIS;
-      }
+      readPage(copy, progressOf(copy), cause);
     }
   }
 
@@ -156,16 +137,16 @@ final class Reworder {
   private boolean isToDo(ShardCopy copy) {
     Progress progress = progressOf(copy);
     return copy.isLive()
-        && (!progress.isFixed || progress.at < progress.end || progress.firstLeft > 0);
+        && (progress.at < Objects.requireNonNull(cause).position() || progress.firstLeft > 0);
   }
 
   private Progress progressOf(ShardCopy copy) {
     return shards.computeIfAbsent(copy.shard, _ -> new Progress());
   }
 
-  private void readPage(ShardCopy copy, Progress progress, int level) {
+  private void readPage(ShardCopy copy, Progress progress, Plan since) {
     long readAt = copy.position();
-    long through = Math.min(progress.end, readAt);
+    long through = Math.min(since.position(), readAt);
     List<Stored> page = new ArrayList<>();
     boolean[] isWhole = {false};
     boolean hasRead =
@@ -188,7 +169,7 @@ final class Reworder {
     long reached = isWhole[0] ? through : page.getLast().position();
     env.loop()
         .offloadChore(
-            () -> rewordingsOf(page, readAt, level),
+            () -> rewordingsOf(page, readAt, since.level()),
             rewordings -> write(rewordings, progress, reached),
             e -> {
               LoggerFactory.getLogger(Reworder.class)
@@ -216,15 +197,13 @@ final class Reworder {
       throws IOException {
     List<Rewording> rewordings = new ArrayList<>();
     for (Stored old : page) {
-      byte[] today = speller.respell(old.record(), level);
-      if (!Arrays.equals(today, old.record())) {
-        byte[] post = PostFacts.rewording(today, old.position(), old.record(), old.putAt());
-        Edit edit = Edit.rewording(readAt, old.position(), old.record(), post);
+      Edit edit = Edit.rewording(readAt, old.position(), old.putAt(), old.record(), speller, level);
+      if (edit != null) {
         rewordings.add(
             new Rewording(
                 old.position(),
-                PostFacts.expiresAtMillis(post, 0),
-                new Write(edit.toRecord(), null)));
+                PostFacts.expiresAtMillis(old.record(), 0),
+                new Write(edit.toRecord(), null).preparedFor(level)));
       }
     }
     return rewordings;

@@ -90,7 +90,7 @@ final class Stage {
           case GATEWAY ->
               Users.attach(
                   env,
-                  new GatewayNode(env, cluster, self, DeliveryLimits.DEFAULT),
+                  new GatewayNode(env, cluster, self, DeliveryLimits.DEFAULT, PostSpeller.NONE),
                   tally,
                   !cluster.withRole(Role.STORE).isEmpty());
         };

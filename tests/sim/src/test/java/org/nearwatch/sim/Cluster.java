@@ -204,7 +204,8 @@ final class Cluster {
     Env env = machine(self).boot();
     Node node =
         switch (self.role()) {
-          case GATEWAY -> startGateway(self, new GatewayNode(env, own, self, limits), env);
+          case GATEWAY ->
+              startGateway(self, new GatewayNode(env, own, self, limits, Traffic::respell), env);
           case ROUTER -> new RouterNode(env, own, self);
           case MATCHER -> new MatcherNode(env, own, self, heap());
           case PLANNER -> new PlannerNode(env, own, self);

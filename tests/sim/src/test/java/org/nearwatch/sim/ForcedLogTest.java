@@ -114,6 +114,17 @@ class ForcedLogTest {
   }
 
   @Test
+  void aGatewayThatHasDroppedItsPlanTakesNoPostUntilItHasTheNext() {
+    forgetFrom(log.consensus().nextIndex());
+    log.consensus().leap();
+    log.specs().forEach(log::start);
+    world.await("no plan", LIMIT_MILLIS, () -> gateway.view().plan().version() == 0);
+    var post = new Write(Records.post(0, 0, WORD, new byte[8]), null);
+
+    assertThat(gateway.write(List.of(post), _ -> {})).hasMessageContaining("no plan");
+  }
+
+  @Test
   void aStreamThatResumesFromBeforeALeapGetsItsResultAgainThoughNoCopyHasLeaptYet() {
     SubscriptionKey key = write(Records.subscribe(0, 0, 1, WORD, new byte[8])).key();
     long kept = post(200);

@@ -75,14 +75,13 @@ class RewordingsTest {
     cluster.all().forEach(cluster::start);
   }
 
-  /** Gives a position past it. */
+  /** Gives its position. The posts that follow are as gateways have split them. */
   private static long finalizeNow(Simulation simulation) {
     simulation.cluster.call(
         simulation.cluster.all(Role.GATEWAY).getFirst(),
         gateway -> gateway.finalizeUpgrade((_, _) -> {}, problem -> fail(problem.getMessage())));
     simulation.world.await(
         "the finalize", LIMIT_MILLIS, () -> simulation.feed.plan().oldSpellings());
-    simulation.world.runFor(50);
-    return simulation.feed.end();
+    return simulation.feed.plan().position();
   }
 }

@@ -221,10 +221,7 @@ final class Writers {
     cluster.call(
         dice.any(cluster.all(Role.GATEWAY)),
         gateway -> {
-          // As over HTTP. A gateway with no plan would not look for the post that a new one
-          // replaces.
-          boolean isTooEarly = traffic.hasAlerts() && !gateway.view().plan().hasStore();
-          if (isTooEarly || gateway.write(writes, outcomes -> answered(batch, outcomes)) != null) {
+          if (gateway.write(writes, outcomes -> answered(batch, outcomes)) != null) {
             trace.count("write: refused as a whole");
             batch.forEach(this::refused);
           }
@@ -239,7 +236,7 @@ final class Writers {
       trace.count("write: " + outcome.status());
       switch (outcome.status()) {
         case STORED, DUPLICATE -> acknowledged(sent, outcome);
-        case REJECTED, DISK_FULL, STALE, NO_STORE, OVER_SHARE -> refused(sent);
+        case REJECTED, OUTDATED, DISK_FULL, STALE, NO_STORE, OVER_SHARE -> refused(sent);
         case UNSERVED, REFUSED -> {
           if (outcome.reason().contains("to lose a machine")) {
             trace.count("no room in " + cluster.scarce);

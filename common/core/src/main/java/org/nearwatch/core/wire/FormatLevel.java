@@ -56,9 +56,14 @@ public final class FormatLevel {
     return current;
   }
 
+  /** The highest level that this process or its folder has met. */
+  public int highestMet() {
+    return Math.max(marked, current);
+  }
+
   /** Whether this process or its folder has met a later level than the first. */
   public boolean isPastFirst() {
-    return Math.max(marked, current) > FIRST;
+    return highestMet() > FIRST;
   }
 
   /** What stops a node whose log is kept by an earlier release, at the first level. */

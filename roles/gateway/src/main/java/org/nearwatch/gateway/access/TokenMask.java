@@ -25,8 +25,13 @@ final class TokenMask {
   private static final Pattern CUT_WORD =
       Pattern.compile("(?<![!#-~])([!#-~]{7})[!#-~]++(?=" + Problem.CUT + ")");
 
-  /** Fewer letters could be the message's own words. */
-  private static final int SHORTEST = 12;
+  /** Fewer letters could be the message's own words, and to hide those would give them away. */
+  private static final int LONG = 12;
+
+  /** Where errors repeat a request: in quotes, after "got", and in the path of a field. */
+  private static final Pattern REPEATED =
+      Pattern.compile(
+          "\".*\"|(?<=token ').*|(?<=, got (?!one to )).*|(?<=\\w\\.)\\S+", Pattern.DOTALL);
 
   private static final long BASE = 0x9e3779b97f4a7c15L;
 
@@ -51,13 +56,18 @@ final class TokenMask {
   private static String without(List<Print> tokens, String text) {
     int[] letters = lettersOf(text);
     long[] hashes = hashes(text, letters);
+    var repeated = new BitSet();
+    REPEATED.matcher(text).results().forEach(each -> repeated.set(each.start(), each.end()));
     var secret = new BitSet();
     for (Print token : tokens) {
       int length = token.letters();
       long shift = LongStream.range(0, length).reduce(1, (power, _) -> power * BASE);
-      for (int end = length; length >= SHORTEST && end <= letters.length; end++) {
-        if (hashes[end] - hashes[end - length] * shift == token.hash()) {
-          secret.set(letters[end - length], letters[end - 1] + 1);
+      for (int end = length; length > 0 && end <= letters.length; end++) {
+        int from = letters[end - length];
+        int to = letters[end - 1] + 1;
+        if (hashes[end] - hashes[end - length] * shift == token.hash()
+            && (length >= LONG || repeated.nextClearBit(from) >= to)) {
+          secret.set(from, to);
         }
       }
     }

@@ -7,15 +7,18 @@ import io.netty.util.concurrent.FastThreadLocal;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
-import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.Outcome;
+import org.nearwatch.feed.Outcome.Status;
 import org.nearwatch.feed.Write;
+import org.nearwatch.gateway.Keeping;
 import org.nearwatch.gateway.Problem;
 import org.nearwatch.gateway.Seal;
 import org.nearwatch.gateway.access.Right;
@@ -61,11 +64,9 @@ final class WriteCalls {
 
   void withdraw(Exchange exchange, String id, @Nullable String key) {
     Seal seal = shared.node().seal();
-    store(
-        exchange,
-        new WriteSender(shared, exchange),
-        desks.get().parser().withdrawal(id, key),
-        seal);
+    var sender = new WriteSender(shared, exchange);
+    Supplier<Line.Good> parse = () -> desks.get().parser().withdrawal(id, key);
+    store(exchange, sender, prepare(parse), parse, seal);
   }
 
   private void single(Exchange exchange, Op op, Function<WireWriter, Line.Good> parse) {
@@ -76,27 +77,30 @@ final class WriteCalls {
         op::tooLong,
         Body.whole(
             body -> {
-              Line.Good line = parse.apply(body);
+              Line.Good line = prepare(() -> parse.apply(body));
               exchange.charge(line.excessBytes(body.size()));
-              store(exchange, sender, line, seal);
+              store(exchange, sender, line, () -> parse.apply(body), seal);
             }));
   }
 
   void unsubscribe(Exchange exchange, String id) {
     Seal seal = shared.node().seal();
     var sender = new WriteSender(shared, exchange);
-    exchange.judge(_ -> store(exchange, sender, Line.unsubscribe(id, seal), seal));
+    Supplier<Line.Good> parse = () -> Line.unsubscribe(id, seal);
+    exchange.judge(_ -> store(exchange, sender, parse.get(), parse, seal));
   }
 
   void batch(Exchange exchange) {
     Seal seal = shared.node().seal();
+    shared.node().keeping().requirePlan();
     var sender = new WriteSender(shared, exchange);
     Desk desk = desks.get();
     var parser =
         new BatchParser(
             desk.parser(),
             op -> exchange.require(List.of(op.concernsPost() ? Right.POST : Right.SUBSCRIBE)),
-            new EarlyRefusal(shared.node()::refusal));
+            new EarlyRefusal(shared.node()::refusal),
+            shared.node()::keeping);
     exchange.readBody(
         Limits.BODY_BYTES,
         got -> new Problem(413, "a batch must be at most 16 MiB, got " + got),
@@ -119,11 +123,25 @@ final class WriteCalls {
         });
   }
 
-  private void store(Exchange exchange, WriteSender sender, Line.Good line, Seal seal) {
+  /** The level is read first, so a write that is parsed across a finalize counts as outdated. */
+  private Line.Good prepare(Supplier<Line.Good> parse) {
+    Keeping rules = shared.node().keeping();
+    rules.requirePlan();
+    Line.Good line = parse.get();
+    line.write().preparedFor(rules.level());
+    return line;
+  }
+
+  private void store(
+      Exchange exchange, WriteSender sender, Line.Good line, Supplier<Line.Good> parse, Seal seal) {
     sender.append(
         List.of(line.write()),
         outcomes -> {
           Outcome outcome = outcomes.getFirst();
+          if (outcome.status() == Status.OUTDATED) {
+            sender.afterPause(() -> store(exchange, sender, prepare(parse), parse, seal));
+            return;
+          }
           Problem problem = Answers.problem(line, outcome);
           if (problem != null) {
             throw problem;
@@ -141,12 +159,13 @@ final class WriteCalls {
 
   /**
    * Stores a batch's lines in order: all at once, unless some are swollen. Those are parsed again a
-   * run at a time, and a run leaves only when the one before it is in the feed.
+   * run at a time, and a run leaves only when the one before it is in the feed. Lines that a
+   * finalize has outdated are parsed again too.
    */
   private final class Batch {
     private final Exchange exchange;
     private final WriteSender sender;
-    private final Queue<Line> waiting;
+    private final Deque<Line> waiting;
     private final Seal seal;
     private final JsonOut out = new JsonOut();
 
@@ -166,9 +185,8 @@ final class WriteCalls {
       while (!waiting.isEmpty() && (room > 0 || !(waiting.element() instanceof Line.Swollen))) {
         Line line = waiting.remove();
         if (line instanceof Line.Swollen(byte[] json)) {
-          Line.Good good = desks.get().parser().parse(null, json, 0, json.length);
-          room -= good.excessBytes(json.length);
-          line = good;
+          line = parseAgain(json);
+          room -= line instanceof Line.Good good ? good.excessBytes(json.length) : 0;
         }
         run.add(line);
         if (line instanceof Line.Good good) {
@@ -179,14 +197,29 @@ final class WriteCalls {
       sender.append(writes, outcomes -> stored(run, outcomes), full);
     }
 
+    private Line parseAgain(byte[] json) {
+      try {
+        return prepare(() -> desks.get().parser().parse(null, json, 0, json.length)).withJson(json);
+      } catch (Problem problem) {
+        return new Line.Bad(problem);
+      }
+    }
+
     private void stored(List<Line> run, List<Outcome> outcomes) {
+      boolean isInDoubt = outcomes.stream().anyMatch(each -> each.status() == Status.UNKNOWN);
       int lastStored = outcomes.size() - 1;
-      while (lastStored >= 0 && outcomes.get(lastStored).status() != Outcome.Status.STORED) {
+      while (lastStored >= 0 && outcomes.get(lastStored).status() != Status.STORED) {
         lastStored--;
       }
       int next = 0;
-      for (Line line : run) {
+      for (int i = 0; i < run.size(); i++) {
+        Line line = run.get(i);
         if (line instanceof Line.Good good) {
+          if (outcomes.get(next).status() == Status.OUTDATED && !isInDoubt) {
+            List<Line> outdated = run.subList(i, run.size());
+            sender.afterPause(() -> storeAgain(outdated));
+            return;
+          }
           render(good, outcomes.get(next), /* wasPassed= */ next++ < lastStored);
         } else if (line instanceof Line.Checked checked) {
           Answers.checked(out, checked);
@@ -199,6 +232,16 @@ final class WriteCalls {
       } else if (!exchange.isAnswered()) {
         storeRun();
       }
+    }
+
+    private void storeAgain(List<Line> outdated) {
+      int level = shared.node().keeping().level();
+      for (Line line : outdated.reversed()) {
+        byte[] json =
+            line instanceof Line.Good good && good.write().level() != level ? good.json() : null;
+        waiting.addFirst(json == null ? line : parseAgain(json));
+      }
+      storeRun();
     }
 
     private void render(Line.Good line, Outcome outcome, boolean wasPassed) {

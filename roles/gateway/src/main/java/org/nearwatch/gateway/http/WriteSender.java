@@ -27,6 +27,9 @@ final class WriteSender {
       "the batch has used its %d s, so this line was not stored; send the refused lines again"
           .formatted(GatewayNode.PATIENCE_MILLIS / 1000);
 
+  /** About as long as a gateway may hear of a finalize after the log's leader. */
+  private static final long PAUSE_MILLIS = 25;
+
   private final Shared shared;
   private final GatewayNode node;
   private final Exchange exchange;
@@ -79,6 +82,12 @@ final class WriteSender {
           }
         },
         refused);
+  }
+
+  /** Goes on with writes that were outdated, once this gateway may have heard of the new level. */
+  void afterPause(Runnable then) {
+    exchange.setWriting(true);
+    exchange.onNode(() -> node.loop().schedule(PAUSE_MILLIS, () -> comeBack(then)));
   }
 
   private void send(

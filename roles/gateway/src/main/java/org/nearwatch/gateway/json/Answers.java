@@ -48,6 +48,10 @@ public final class Answers {
       case DISK_FULL -> Problem.unavailable(outcome.reason() + "; nothing was stored");
       case NO_STORE -> Problem.unavailable(outcome.reason() + "; nothing was stored");
       case OVER_SHARE -> overShare();
+      case OUTDATED ->
+          Problem.unavailable(
+              "the cluster's format level changed while this write was on its way; nothing was"
+                  + " stored");
       case STALE ->
           Problem.unavailable(
               "the time ran out while this write waited for others to the same id, or for the store"

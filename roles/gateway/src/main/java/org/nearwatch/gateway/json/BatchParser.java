@@ -5,8 +5,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.gateway.Keeping;
 import org.nearwatch.gateway.Problem;
 
 /** Parses NDJSON piece by piece as it arrives, holding at most one unfinished line. */
@@ -23,9 +25,11 @@ public final class BatchParser {
   private final WriteParser parser;
   private final Consumer<Op> permit;
   private final Consumer<Op> admit;
+  private final Supplier<Keeping> keeping;
   private final List<Line> lines = new ArrayList<>();
   private final WireWriter held = new WireWriter();
   private long excessBytes;
+  private long jsonBytes;
   private long heldLength;
   private boolean blankOverflow = true;
 
@@ -35,11 +39,13 @@ public final class BatchParser {
    * @param permit throws a problem for a kind of write that this caller may not make
    */
   public BatchParser(WriteParser parser, Consumer<Op> permit) {
-    this(parser, permit, _ -> {});
+    this(parser, permit, _ -> {}, () -> Keeping.STORE);
   }
 
   /** {@code admit} hears of each good line, and throws a problem to refuse the whole batch. */
-  public BatchParser(WriteParser parser, Consumer<Op> permit, Consumer<Op> admit) {
+  public BatchParser(
+      WriteParser parser, Consumer<Op> permit, Consumer<Op> admit, Supplier<Keeping> keeping) {
+    this.keeping = keeping;
     this.admit = admit;
     this.parser = parser;
     this.permit = permit;
@@ -78,7 +84,7 @@ public final class BatchParser {
 
   /** The memory that the lines so far take, beyond what their length foretells. */
   public long extraBytes() {
-    return excessBytes + (long) LINE_BYTES * lines.size();
+    return excessBytes + jsonBytes + (long) LINE_BYTES * lines.size();
   }
 
   /** Ends the batch, and gives each line that is not blank. */
@@ -113,7 +119,9 @@ public final class BatchParser {
     Line line;
     try {
       int end = bytes[to - 1] == '\r' ? to - 1 : to;
+      Keeping rules = keeping.get();
       Line.Good good = parser.parse(null, bytes, start, end);
+      good.write().preparedFor(rules.level());
       permit.accept(good.op());
       int excess = good.excessBytes(to - start);
       if (parser.wasCheck()) {
@@ -122,7 +130,8 @@ public final class BatchParser {
         line = new Line.Swollen(Arrays.copyOfRange(bytes, start, end));
       } else {
         excessBytes += excess;
-        line = good;
+        jsonBytes += rules.mayRise() ? end - start : 0;
+        line = rules.mayRise() ? good.withJson(Arrays.copyOfRange(bytes, start, end)) : good;
       }
     } catch (Problem problem) {
       line = new Line.Bad(problem);

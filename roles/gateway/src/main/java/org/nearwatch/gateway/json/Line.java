@@ -15,10 +15,19 @@ public sealed interface Line {
    *
    * @param id a post's, or that of the subscription to change or end; empty for a subscribe
    * @param key empty if it has none
+   * @param json a batch's line as it came, while a finalize could call for parsing it again
    */
-  record Good(Op op, String id, String key, Write write) implements Line {
+  record Good(Op op, String id, String key, Write write, byte @Nullable [] json) implements Line {
+    Good(Op op, String id, String key, Write write) {
+      this(op, id, key, write, null);
+    }
+
+    public Good withJson(byte[] line) {
+      return new Good(op, id, key, write, line);
+    }
+
     Good under(@Nullable WriteFence fence) {
-      return fence == null ? this : new Good(op, id, key, write.under(fence));
+      return fence == null ? this : new Good(op, id, key, write.under(fence), json);
     }
 
     /**

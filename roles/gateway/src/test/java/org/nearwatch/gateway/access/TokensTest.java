@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,6 +43,22 @@ class TokensTest {
     for (String header : new String[] {"Bearer ", "Bearer # the shop", "first", null}) {
       assertThatThrownBy(() -> tokens.bearer(header)).isInstanceOf(Problem.class);
     }
+  }
+
+  @Test
+  void aShortTokenIsHiddenWhereAnErrorRepeatsTheRequestAndOnlyThere() {
+    Map.of(
+            "id \"xsecondx\" was never issued",
+            "id \"x[token]x\" was never issued",
+            "the first k must be a number, got 1?second",
+            "the first k must be a number, got 1?[token]",
+            "attributes.second must come first",
+            "attributes.[token] must come first",
+            "Unrecognized token 'first'",
+            "Unrecognized token '[token]'")
+        .forEach(
+            (said, shown) ->
+                assertThat(tokens.takenOutOf(new Problem(400, said)).detail()).isEqualTo(shown));
   }
 
   @Test

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.nearwatch.gateway.Keeping;
 import org.nearwatch.gateway.Problem;
 import org.nearwatch.gateway.Seal;
 import org.nearwatch.gateway.json.BatchParser;
@@ -25,7 +26,8 @@ class EarlyRefusalTest {
       new BatchParser(
           new WriteParser(new SplittableRandom(1), () -> new Seal(new byte[32])),
           _ -> parsed++,
-          new EarlyRefusal(ofSubscribe -> (ofSubscribe || ofPostsToo) ? refusal : null));
+          new EarlyRefusal(ofSubscribe -> (ofSubscribe || ofPostsToo) ? refusal : null),
+          () -> Keeping.STORE);
 
   @Test
   void aBatchIsRefusedAtItsFirstPost() {

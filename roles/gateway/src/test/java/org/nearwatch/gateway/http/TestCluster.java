@@ -1,14 +1,16 @@
 package org.nearwatch.gateway.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,13 +43,18 @@ import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.RecordKind;
+import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.wire.FormatLevel;
+import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.delivery.Bodies;
 import org.nearwatch.delivery.server.DeliveryServer;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.feed.FeedReader;
+import org.nearwatch.feed.PlanProtocol;
+import org.nearwatch.feed.Runs;
 import org.nearwatch.feed.WriteProtocol;
 import org.nearwatch.gateway.GatewayNode;
 import org.nearwatch.log.SimLog;
@@ -69,6 +76,10 @@ final class TestCluster implements AutoCloseable {
   private static final NodeSpec LOST = spec("router-9", Role.ROUTER, "router-9");
 
   final HttpFront front;
+
+  /** Those of each post that the matcher has read. */
+  final List<String> wordsOfPosts = Collections.synchronizedList(new ArrayList<>());
+
   final ThreadPoolExecutor handshakes =
       new ThreadPoolExecutor(1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>());
 
@@ -91,16 +102,28 @@ final class TestCluster implements AutoCloseable {
   }
 
   TestCluster(Keys keys, Capacity capacity, Settings settings) throws IOException {
-    this(keys, capacity, settings, /* hasMatcher= */ true);
+    this(keys, capacity, settings, Stage.SERVING);
   }
 
   /** One whose log works, and whose matcher has not started. */
   static TestCluster starting() throws IOException {
-    return new TestCluster(null, ROOMY, Settings.DEFAULTS, /* hasMatcher= */ false);
+    return new TestCluster(null, ROOMY, Settings.DEFAULTS, Stage.PLANNED);
   }
 
-  private TestCluster(Keys keys, Capacity capacity, Settings settings, boolean hasMatcher)
+  /** One whose log works, and has no plan. */
+  static TestCluster unplanned() throws IOException {
+    return new TestCluster(null, ROOMY, Settings.DEFAULTS, Stage.UNPLANNED);
+  }
+
+  private enum Stage {
+    UNPLANNED,
+    PLANNED,
+    SERVING
+  }
+
+  private TestCluster(Keys keys, Capacity capacity, Settings settings, Stage stage)
       throws IOException {
+    boolean hasMatcher = stage == Stage.SERVING;
     log = new SimLog(world, settings);
     log.awaitReady();
     List<Step> steps = new ArrayList<>();
@@ -109,7 +132,7 @@ final class TestCluster implements AutoCloseable {
       steps.add(new Step.PutMember(new Member(member, false)));
     }
     steps.add(new Step.AddLane(new Branch.Leaf(1), List.of(List.of(MATCHER.name()))));
-    long bornAt = log.propose(new PlanChange(0, steps)).position();
+    long bornAt = stage == Stage.UNPLANNED ? 0 : log.propose(new PlanChange(0, steps)).position();
     if (hasMatcher) {
       startMatcher(log.spec(), bornAt);
     }
@@ -126,6 +149,8 @@ final class TestCluster implements AutoCloseable {
       world.await("the gateway", 30_000, () -> isReady(node) && node.view().problems().isEmpty());
       world.node(LOST.address()).kill();
       world.await("the loss", 30_000, () -> isReady(node) && node.view().problems().size() == 1);
+    } else if (stage == Stage.UNPLANNED) {
+      world.runFor(2000);
     } else {
       world.await("the log", 30_000, () -> node.whyNotReady() == null);
     }
@@ -190,6 +215,49 @@ final class TestCluster implements AutoCloseable {
     CompletableFuture.runAsync(raise, tasks::add).join();
   }
 
+  /** The same, but the gateway hears of it only after it has sent the log a post. */
+  void raiseLevelUnheard() {
+    int newest = FormatLevel.ofThisRelease().newest();
+    boolean[] isDeaf = {false};
+    byte[] nothingNew = withNoRuns();
+    Runnable raise =
+        () -> {
+          world
+              .network()
+              .tap(
+                  PlanProtocol.SERVICE.name(),
+                  () ->
+                      (_, to, message) ->
+                          isDeaf[0] && to.equals(GATEWAY.address()) ? nothingNew : message);
+          world
+              .network()
+              .tap(
+                  WriteProtocol.SERVICE.name(),
+                  () ->
+                      (_, _, message) -> {
+                        if (isDeaf[0] && new String(message, UTF_8).contains("iphone")) {
+                          isDeaf[0] = false;
+                          node.loop()
+                              .schedule(100, () -> world.network().resetLinks(GATEWAY.address()));
+                        }
+                        return message;
+                      });
+          world.network().resetLinks(GATEWAY.address());
+          world.runFor(2000);
+          isDeaf[0] = true;
+          log.propose(
+              new PlanChange(node.view().plan().version(), List.of(new Step.SetLevel(newest))));
+        };
+    CompletableFuture.runAsync(raise, tasks::add).join();
+  }
+
+  /** A log node's word to a follower of the plan that tells it nothing of that. */
+  private static byte[] withNoRuns() {
+    WireWriter message = new WireWriter().u8(PlanProtocol.Reply.RUNS.ordinal()).varint(0);
+    Runs.NONE.write(message);
+    return message.toBytes();
+  }
+
   private long leaptTo() {
     return CompletableFuture.supplyAsync(() -> node.view().plan().losses().leaptTo(), tasks::add)
         .join();
@@ -243,7 +311,7 @@ final class TestCluster implements AutoCloseable {
     boolean[] isLost = {false};
     SimNetwork.Tap tap =
         (from, to, message) -> {
-          if (!isLost[0] && new String(message, StandardCharsets.UTF_8).contains(text)) {
+          if (!isLost[0] && new String(message, UTF_8).contains(text)) {
             isLost[0] = true;
             world.network().delayOneWay(to, from, 3000);
             node.loop()
@@ -378,6 +446,11 @@ final class TestCluster implements AutoCloseable {
                   (position, data, at, length) -> {
                     records.put(position, Arrays.copyOfRange(data, at, at + length));
                     batch.add(position, data, at, length);
+                    if (RecordKind.POST.isAt(data, at)) {
+                      int from = Records.wordsFrom(data, at);
+                      wordsOfPosts.add(
+                          new String(data, from, Records.wordsTo(data, at) - from, UTF_8));
+                    }
                   });
             }
             engine.apply(batch);
