@@ -44,7 +44,7 @@ class Server:
 
     def __init__(self, test: unittest.TestCase, *options: str) -> None:
         self.dir = folder(test)
-        self.url = f"{'https' if options else 'http'}://127.0.0.1:{PORT}"
+        self.url = f"{'https' if any('--keys' in option for option in options) else 'http'}://127.0.0.1:{PORT}"
         self._options = options
         test.addCleanup(self.kill)
         self.start()
