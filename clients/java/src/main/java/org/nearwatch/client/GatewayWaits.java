@@ -25,6 +25,9 @@ public final class GatewayWaits {
   /** A stream costs its new gateway all its results, so it moves only for this. */
   private static final long BEHIND_NANOS = 500_000_000;
 
+  /** Longer than a try and its pause, so that a retry is not sent back to where it has failed. */
+  private static final long FAILURE_NANOS = 30_000_000_000L;
+
   private static final int TIMES_USUAL = 3;
 
   private record Answer(long atNanos, long tookNanos, boolean isReady) {}
@@ -33,6 +36,8 @@ public final class GatewayWaits {
     final ArrayDeque<Answer> answers = new ArrayDeque<>();
     boolean isAsked;
     long askedNanos;
+    boolean hasFailed;
+    long failedNanos;
 
     /** Of the answers. */
     long longest;
@@ -41,6 +46,7 @@ public final class GatewayWaits {
 
     void review(long nowNanos) {
       answers.removeIf(each -> nowNanos - each.atNanos() >= MEMORY_NANOS);
+      hasFailed &= nowNanos - failedNanos < FAILURE_NANOS;
       longest = 0;
       secondLongest = 0;
       for (Answer each : answers) {
@@ -63,7 +69,7 @@ public final class GatewayWaits {
     }
 
     boolean isReady() {
-      return answers.size() > 1 && answers.getLast().isReady();
+      return !hasFailed && answers.size() > 1 && answers.getLast().isReady();
     }
 
     boolean declines() {
@@ -93,6 +99,15 @@ public final class GatewayWaits {
     probes.answers.add(new Answer(now, probes.open(now), isReady));
     probes.isAsked = false;
     probes.review(now);
+  }
+
+  /**
+   * Notes that a call or a stream has failed there. It may still be quick to say that it is ready,
+   * but for a while nobody leaves another gateway for it.
+   */
+  public synchronized void failed(int gateway) {
+    all.get(gateway).hasFailed = true;
+    all.get(gateway).failedNanos = clock.getAsLong();
   }
 
   /** The first gateway from this one on, in a ring, that is fit for calls and new streams. */

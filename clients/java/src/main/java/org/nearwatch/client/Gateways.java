@@ -163,6 +163,7 @@ final class Gateways {
 
   /** Turns to the next gateway, unless another caller already has. */
   void leave(int gateway) {
+    lookout.waits.failed(gateway);
     current.compareAndSet(gateway, (gateway + 1) % urls.size());
   }
 

@@ -74,6 +74,18 @@ class GatewayWaitsTest {
   }
 
   @Test
+  void nobodyIsSentBackToAQuickGatewayThatHasJustFailed() {
+    waits.failed(0);
+    millis += 12_000;
+    probeTwice(3, 800);
+    assertThat(waits.fitFrom(1)).isEqualTo(1);
+    assertThat(waits.isBehind(1)).isFalse();
+    millis += 20_000;
+    probeTwice(3, 800);
+    assertThat(waits.fitFrom(1)).isZero();
+  }
+
+  @Test
   void aSlowLinkBlamesNone() {
     probeTwice(600, 900, 700);
     assertThat(choices()).containsExactly(0, 1, 2);

@@ -41,7 +41,7 @@ class LookoutTest {
     String url = "http://127.0.0.1:" + server.getAddress().getPort();
     var http = HttpClient.newHttpClient();
     gateways = new Gateways(http, List.of(url + "/a", url + "/b"), null, NEVER, NEVER);
-    gateways.leave(1);
+    gateways = gateways.current() == 0 ? gateways : gateways.fromNext();
   }
 
   @AfterEach
