@@ -15,4 +15,4 @@ Reading all of those places again turned up no other that mistook a revision, ap
 
 **Cost.** A kind is looked up in a table of 256 entries, where it was masked.
 
-**Tests.** `ChangedSearchesTest` changes a search past position 32,768 and forces a recovery. Without the fix it fails with `150 > 73`.
+**Tests.** `ChangedSearchesTest` changes a search past position 32,768 and forces a recovery. Without the fix it fails with `150 > 73`. `LargePositionsTest` runs whole seeds, with and without a store, at positions past 2^44. It found nothing more.

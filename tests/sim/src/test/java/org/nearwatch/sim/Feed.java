@@ -54,6 +54,7 @@ final class Feed {
   private final Map<Integer, Plan> lastPlans = new HashMap<>();
 
   private Plan plan = Plan.EMPTY;
+  private long start;
   private long shown;
   private long sleeps;
   private long wallMillis;
@@ -80,6 +81,7 @@ final class Feed {
   }
 
   private void committed(Tick tick, Plan next) {
+    start = records.isEmpty() ? tick.startPosition() : start;
     Plan before = plan;
     plan = next;
     wallMillis = tick.wallMillis();
@@ -333,8 +335,13 @@ final class Feed {
     return sleeps;
   }
 
+  /** The position before its first record, which is 0 unless it began with a leap. */
+  long start() {
+    return start;
+  }
+
   long end() {
-    return records.size();
+    return start + records.size();
   }
 
   NavigableSet<Long> tickEnds() {
@@ -343,7 +350,9 @@ final class Feed {
 
   /** How long the feed has been past a position. */
   long millisPast(long position) {
-    return position >= end() ? 0 : trace.nowMillis() - committedMillis.get((int) position);
+    return position >= end()
+        ? 0
+        : trace.nowMillis() - committedMillis.get((int) Math.max(0, position - start));
   }
 
   Plan plan() {
@@ -352,7 +361,9 @@ final class Feed {
 
   /** The record at a position, or no bytes if there is none. */
   byte[] stored(long position) {
-    return position >= 1 && position <= end() ? records.get((int) position - 1) : new byte[0];
+    return position > start && position <= end()
+        ? records.get((int) (position - start) - 1)
+        : new byte[0];
   }
 
   /** The same, without the mark of a post that came expired. */

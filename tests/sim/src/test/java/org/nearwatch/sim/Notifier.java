@@ -134,7 +134,7 @@ final class Notifier {
     } else if (fickle && dice.oneIn(60)) {
       connection.close();
       if (dice.oneIn(3)) {
-        stored = dice.below((int) feed.end() + 1);
+        stored = feed.start() + dice.below((int) (feed.end() - feed.start()) + 1);
         toldAfter = stored;
         told.clear();
       }
