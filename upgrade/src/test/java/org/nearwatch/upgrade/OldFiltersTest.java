@@ -8,6 +8,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.nearwatch.core.record.AskedSearch;
 import org.nearwatch.core.record.Reach;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
@@ -86,7 +87,7 @@ class OldFiltersTest {
     return parser.parse(op, json, 0, json.length).write().record();
   }
 
-  /** The store and the engine must agree. */
+  /** The engine, the store and the plain rule must agree. */
   private boolean finds(byte[] old, long position, String text) throws IOException {
     var resplitter = new Resplitter();
     byte[] search = amendments.ofSubscribe(SEARCH, StoreFounding.spelledToday(old, resplitter));
@@ -109,6 +110,8 @@ class OldFiltersTest {
       var _ = inquiry.advance(view, Long.MAX_VALUE);
       assertThat(inquiry.matches()).hasSize(isInEngine ? 1 : 0);
     }
+    var asked = AskedSearch.of(search, /* hasKeywords= */ true, Double.POSITIVE_INFINITY, SEARCH);
+    assertThat(asked.failedBy(position, post).isEmpty()).as("explain").isEqualTo(isInEngine);
     return isInEngine;
   }
 }

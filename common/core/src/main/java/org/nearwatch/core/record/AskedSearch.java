@@ -54,7 +54,11 @@ public record AskedSearch(
     words.take(post);
     Predicate<String> isMentioned =
         spelling -> words.mention(spelling.getBytes(ISO_8859_1), 0, spelling.length());
-    List<String> barring = none.stream().filter(isMentioned).toList();
+    List<String> barring =
+        none.stream()
+            .filter(isMentioned)
+            .takeWhile(each -> !each.startsWith(HoldingMark.PREFIX))
+            .toList();
     List<String> failed = new ArrayList<>();
     if ((!keywords.isEmpty() && keywords.stream().noneMatch(isMentioned))
         || barring.stream().anyMatch(AskedSearch::isMark)) {
