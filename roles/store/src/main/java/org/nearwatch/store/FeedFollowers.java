@@ -19,6 +19,7 @@ import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Losses;
 import org.nearwatch.core.record.BlindExpiry;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.Renewal;
@@ -160,19 +161,19 @@ final class FeedFollowers {
 
   private void read(long position, byte[] data, int at, int length, Changes changes) {
     int count = shards.getAsInt();
-    switch (Records.kind(data, at)) {
-      case Records.POST -> {
+    switch (RecordKind.of(data, at)) {
+      case POST -> {
         byte[] id = Records.id(data, at, length);
         long hash = Records.idHash(id);
         changes.change(
             id.length == 0 ? Sharding.ofPost(id, position, count) : Sharding.ofIdHash(hash, count),
             new NewPost(position, hash, data, at, length));
       }
-      case Records.SUBSCRIBE ->
+      case SUBSCRIBE ->
           changes.change(
               Sharding.ofSubscribe(position, count),
               contents -> contents.add(position, Arrays.copyOfRange(data, at, at + length)));
-      case Records.REMOVE -> {
+      case REMOVE -> {
         long post = Removal.post(data, at);
         ShardCopy.Reading remove = new Remove(position, post);
         if (StandIn.isBlindRemove(data, at)) {
@@ -181,24 +182,24 @@ final class FeedFollowers {
           changes.change(Sharding.ofPost(Records.id(data, at, length), post, count), remove);
         }
       }
-      case Records.UNSUBSCRIBE ->
+      case UNSUBSCRIBE ->
           changes.change(
               Sharding.ofSubscribe(Records.target(data, at), count),
               BlindExpiry.is(data, at, length)
                   ? contents -> contents.removeSubscribe(Records.target(data, at), position)
                   : contents -> contents.unsubscribe(Records.key(data, at, position), position));
-      case Records.REVISE ->
+      case REVISE ->
           changes.change(
               Sharding.ofSubscribe(Records.target(data, at), count),
               contents -> contents.revise(position, Arrays.copyOfRange(data, at, at + length)));
-      case Records.NOTE -> {
+      case NOTE -> {
         if (Renewal.is(data, at, length)) {
           changes.change(
               Sharding.ofIdHash(Renewal.idHash(data, at), count),
               contents -> contents.renew(position, Arrays.copyOfRange(data, at, at + length)));
         }
       }
-      default -> {}
+      case RESPELL, WIDEN, FILL, SLEEP, KEEP, PLAN, EDIT, CLAIM, REPOST -> {}
     }
   }
 

@@ -5,6 +5,7 @@ import java.util.function.Predicate;
 import org.nearwatch.alerts.index.AlertIndex;
 import org.nearwatch.alerts.server.ShardAlerts;
 import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Revision;
 import org.nearwatch.storage.Stored;
@@ -181,7 +182,7 @@ final class ShardIndex implements Contents.SubscribeWatcher {
   public void added(long position, byte[] record) {
     if (Revision.alerts(record)) {
       index.add(position, record, standsAlone(position));
-    } else if (record[0] == Records.REVISE) {
+    } else if (RecordKind.REVISE.isAt(record, 0)) {
       removed(Records.target(record, 0));
     }
   }

@@ -27,6 +27,7 @@ import org.nearwatch.core.plan.Shard;
 import org.nearwatch.core.plan.ShardCopies;
 import org.nearwatch.core.record.BlindExpiry;
 import org.nearwatch.core.record.PostFacts;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.feed.Edit;
@@ -201,11 +202,13 @@ final class Sweeper {
     BiPredicate<Stored, Removal.Reason> add =
         (post, reason) -> {
           byte[] remove =
-              switch (Records.kind(post.record(), 0)) {
-                case Records.SUBSCRIBE, Records.REVISE ->
+              switch (RecordKind.of(post.record(), 0)) {
+                case SUBSCRIBE, REVISE ->
                     Records.expiry(Records.key(post.record(), 0, post.position()));
-                case Records.UNSUBSCRIBE -> post.record();
-                default -> Removal.of(post.position(), post.record(), reason);
+                case UNSUBSCRIBE -> post.record();
+                case POST -> Removal.of(post.position(), post.record(), reason);
+                case REMOVE, RESPELL, WIDEN, FILL, SLEEP, KEEP, NOTE, PLAN, EDIT, CLAIM, REPOST ->
+                    throw RecordKind.of(post.record(), 0).outOfPlace();
               };
           int weight = BlindExpiry.is(remove, 0, remove.length) ? BLIND_BYTES : remove.length;
           bytes[0] += removes.putIfAbsent(post.position(), remove) == null ? weight : 0;
@@ -221,7 +224,7 @@ final class Sweeper {
     List<Write> writes = new ArrayList<>();
     List<byte[]> ofPosts = new ArrayList<>();
     for (byte[] record : removes.values()) {
-      if (record[0] == Records.REMOVE) {
+      if (RecordKind.REMOVE.isAt(record, 0)) {
         ofPosts.add(record);
       } else {
         // It must not end a search whose expiry has been put off since.

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.PostFacts;
-import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.Tick;
 
@@ -66,7 +66,7 @@ record FedPost(long position, long wallMillis, byte[] post, byte @Nullable [] re
     }
 
     boolean isTimelyPost(int i) {
-      return Records.kind(data, froms[i]) == Records.POST && !PostFacts.isOverdue(data, froms[i]);
+      return RecordKind.POST.isAt(data, froms[i]) && !PostFacts.isOverdue(data, froms[i]);
     }
 
     /**
@@ -87,7 +87,7 @@ record FedPost(long position, long wallMillis, byte[] post, byte @Nullable [] re
     private boolean isOfReplaced(int i) {
       return i >= 0
           && i < froms.length
-          && Records.kind(data, froms[i]) == Records.REMOVE
+          && RecordKind.REMOVE.isAt(data, froms[i])
           && Removal.reason(data, froms[i]) == Removal.Reason.REPLACED;
     }
   }

@@ -20,6 +20,7 @@ import org.nearwatch.core.plan.Extent;
 import org.nearwatch.core.plan.Losses;
 import org.nearwatch.core.record.BlindExpiry;
 import org.nearwatch.core.record.PostFacts;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Renewal;
 import org.nearwatch.core.record.Revision;
@@ -166,7 +167,7 @@ public final class Contents {
   /** Adds a post or a subscribe, which is later than all so far. A reworded post ends no other. */
   public void add(long position, byte[] record) throws IOException {
     byte[] id =
-        Records.kind(record, 0) == Records.POST && PostFacts.reworded(record) == null
+        RecordKind.POST.isAt(record, 0) && PostFacts.reworded(record) == null
             ? Records.id(record, 0, record.length)
             : new byte[0];
     for (Doc older : id.length == 0 ? List.<Doc>of() : postsWithHashOf(id)) {
@@ -210,12 +211,12 @@ public final class Contents {
           0,
           hash,
           (_, doc) -> {
-            if (run.states.isLive(doc) && run.kind(doc) == Records.POST) {
+            if (run.states.isLive(doc) && run.kind(doc) == RecordKind.POST) {
               found.add(new Doc(run, doc));
             }
             return true;
           });
-      for (int doc : run.unfiled(Records.POST, Key.ID, hash, hash)) {
+      for (int doc : run.unfiled(RecordKind.POST, Key.ID, hash, hash)) {
         found.add(new Doc(run, doc));
       }
     }
@@ -270,7 +271,7 @@ public final class Contents {
     long post = Renewal.post(renewal, 0);
     Renewals.Found older = renewals.of(post);
     Doc live = liveAt(post);
-    if (live != null && live.run.kind(live.number) == Records.POST) {
+    if (live != null && live.run.kind(live.number) == RecordKind.POST) {
       live.run.states.renewed.set(live.number);
       addBeside(position, renewal);
     } else if (blanks.meet(post, post)) {
@@ -298,7 +299,8 @@ public final class Contents {
    * what it was for has left.
    */
   public void settle(byte[] note) throws IOException {
-    long subject = note[0] == Records.REVISE ? Records.target(note, 0) : Renewal.post(note, 0);
+    long subject =
+        RecordKind.REVISE.isAt(note, 0) ? Records.target(note, 0) : Renewal.post(note, 0);
     List<Renewals.Found> all = renewals.allOf(subject);
     boolean stands = liveAt(subject) != null || blanks.meet(subject, subject);
     all.stream().limit(Math.max(0, all.size() - (stands ? 1 : 0))).forEach(this::end);
@@ -307,7 +309,7 @@ public final class Contents {
   private void end(Renewals.@Nullable Found renewal) {
     if (renewal != null) {
       renewal.run().states.remove(renewal.doc());
-      count(Records.NOTE, renewal.position(), -1);
+      count(RecordKind.NOTE, renewal.position(), -1);
     }
   }
 
@@ -320,24 +322,31 @@ public final class Contents {
   public void removePost(long post, long at) throws IOException {
     Renewals.Found renewal = renewals.of(post);
     // A search that sees the post removed must find its remove.
-    remove(Records.POST, post, () -> removes.add(post, at));
+    if (!remove(RecordKind.POST, post, () -> removes.add(post, at))) {
+      // It may have been live until now in a blank, or in what a mend left out.
+      removes.forgetThrough(at);
+    }
     end(renewal);
   }
 
-  private void remove(byte kind, long position, Runnable first) throws IOException {
+  /** Says whether it has that doc, live or not. */
+  private boolean remove(RecordKind kind, long position, Runnable first) throws IOException {
+    boolean isKnown = false;
     for (Run run : runs) {
       int doc = run.find(position);
+      isKnown |= doc >= 0;
       if (doc >= 0 && run.states.isLive(doc) && run.kind(doc) == kind) {
         first.run();
         run.states.remove(doc);
         superseded.remove(position);
         count(kind, position, -1);
-        if (kind == Records.SUBSCRIBE) {
+        if (kind == RecordKind.SUBSCRIBE) {
           watcher.removed(position);
         }
       }
     }
     blanks = blanks.without(position);
+    return isKnown;
   }
 
   /** Removes the subscribe that the unsubscribe at a position names. */
@@ -351,14 +360,14 @@ public final class Contents {
   public void removeSubscribe(long position, long at) throws IOException {
     Renewals.Found revision = renewals.of(position);
     Doc subscribe = liveAt(position);
-    if (subscribe != null && subscribe.run.kind(subscribe.number) == Records.SUBSCRIBE) {
+    if (subscribe != null && subscribe.run.kind(subscribe.number) == RecordKind.SUBSCRIBE) {
       retire(position, subscribe, revision, at);
     }
     dropSubscribe(position, revision);
   }
 
   private void dropSubscribe(long position, Renewals.@Nullable Found revision) throws IOException {
-    remove(Records.SUBSCRIBE, position, () -> {});
+    remove(RecordKind.SUBSCRIBE, position, () -> {});
     end(revision);
   }
 
@@ -402,7 +411,7 @@ public final class Contents {
   private @Nullable Doc subscribeOf(SubscriptionKey key) throws IOException {
     for (Run run : runs) {
       int doc = run.find(key.position());
-      if (doc >= 0 && run.states.isLive(doc) && run.kind(doc) == Records.SUBSCRIBE) {
+      if (doc >= 0 && run.states.isLive(doc) && run.kind(doc) == RecordKind.SUBSCRIBE) {
         byte[] record = recordIfSound(run, doc);
         return record == null || Records.key(record, 0, key.position()).equals(key)
             ? new Doc(run, doc)
@@ -412,10 +421,10 @@ public final class Contents {
     return null;
   }
 
-  private void count(byte kind, long position, int change) {
+  private void count(RecordKind kind, long position, int change) {
     digest += change * Terms.mix(position);
-    posts += kind == Records.POST ? change : 0;
-    subscribes += kind == Records.SUBSCRIBE ? change : 0;
+    posts += kind == RecordKind.POST ? change : 0;
+    subscribes += kind == RecordKind.SUBSCRIBE ? change : 0;
   }
 
   /** A removed record is kept until the second call after its removal, and then until a rewrite. */
@@ -538,7 +547,8 @@ public final class Contents {
       return null;
     }
     byte[] record = recordIfSound(run, doc);
-    if (run.kind(doc) == Records.NOTE && (record == null || record[0] != Records.REVISE)) {
+    if (run.kind(doc) == RecordKind.NOTE
+        && (record == null || !RecordKind.REVISE.isAt(record, 0))) {
       return soundOrStandIn(
           record == null ? renewals.subjectByKey(run, doc) : Renewal.post(record, 0));
     }
@@ -550,7 +560,7 @@ public final class Contents {
 
   private @Nullable Stored standInFor(Run run, int doc) throws IOException {
     long position = run.position(doc);
-    if (run.kind(doc) == Records.SUBSCRIBE) {
+    if (run.kind(doc) == RecordKind.SUBSCRIBE) {
       return isScarred.test(position) ? new Stored(position, BlindExpiry.of(position)) : null;
     }
     return standInAt(position);
@@ -601,7 +611,7 @@ public final class Contents {
           through,
           (position, doc) -> {
             if (run.states.isLive(doc)
-                && run.kind(doc) == Records.POST
+                && run.kind(doc) == RecordKind.POST
                 && !superseded.contains(position)) {
               try {
                 goesOn[0] = visitor.test(renewals.applyTo(new Stored(position, run.record(doc))));

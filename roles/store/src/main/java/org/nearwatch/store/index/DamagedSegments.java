@@ -9,7 +9,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
-import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.storage.Stored;
 
 /**
@@ -134,7 +134,7 @@ public record DamagedSegments(Disk disk, Image image, long position, boolean cor
     IndexSegment segment = IndexSegment.open(disk, image.parts().get(part).file());
     try (ReadableRecords remains = open(part)) {
       return Arrays.stream(remains.liveDocs(patch.lacking()::has))
-          .anyMatch(doc -> segment.kind(doc) == Records.NOTE && segment.key(Key.ID, doc) == 0);
+          .anyMatch(doc -> segment.kind(doc) == RecordKind.NOTE && segment.key(Key.ID, doc) == 0);
     } finally {
       segment.close();
     }
@@ -149,7 +149,8 @@ public record DamagedSegments(Disk disk, Image image, long position, boolean cor
           && Arrays.stream(remains.liveDocs(_ -> true))
               .anyMatch(
                   doc ->
-                      segment.kind(doc) == Records.NOTE && remains.doc(doc).record().length == 0);
+                      segment.kind(doc) == RecordKind.NOTE
+                          && remains.doc(doc).record().length == 0);
     }
   }
 

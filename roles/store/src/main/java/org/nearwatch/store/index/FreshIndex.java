@@ -9,7 +9,7 @@ import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.IndexTerms;
-import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.RecordKind;
 
 /**
  * The tables and postings of a scarred segment's successor. Any block of the old ones may be bad,
@@ -55,11 +55,11 @@ final class FreshIndex {
     if (record == null) {
       holes.put(oldDoc, doc);
       keys(Key.POSITION)[doc] = position;
-      keys(Key.SUBSCRIBE)[doc] = old.kind(oldDoc) == Records.SUBSCRIBE ? position : Key.NONE;
+      keys(Key.SUBSCRIBE)[doc] = old.kind(oldDoc) == RecordKind.SUBSCRIBE ? position : Key.NONE;
       return;
     }
     Key.ALL.forEach(key -> keys(key)[doc] = key.of(position, record));
-    if (Records.kind(record, 0) == Records.POST) {
+    if (RecordKind.POST.isAt(record, 0)) {
       IndexTerms.ofPost(record, term -> postings.add(term, doc));
     }
   }
@@ -83,7 +83,7 @@ final class FreshIndex {
         ofTerms);
     holes.forEach(
         (oldDoc, doc) -> {
-          if (!ofTerms.ranges().isEmpty() && old.kind(oldDoc) == Records.POST) {
+          if (!ofTerms.ranges().isEmpty() && old.kind(oldDoc) == RecordKind.POST) {
             ofTerms.docs().add(doc);
           }
         });

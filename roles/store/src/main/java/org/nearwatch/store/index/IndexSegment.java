@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.DiskFile;
 import org.nearwatch.core.io.ReadAhead;
-import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.core.wire.MalformedException;
@@ -176,7 +176,7 @@ final class IndexSegment extends Run {
   }
 
   @Override
-  int[] unfiled(byte kind, Key key, long least, long most) {
+  int[] unfiled(RecordKind kind, Key key, long least, long most) {
     Doubt doubt = doubts.of(key);
     return doubt.meets(least, most)
         ? doubt.docs().intStream().filter(doc -> states.isLive(doc) && kind(doc) == kind).toArray()
@@ -196,7 +196,8 @@ final class IndexSegment extends Run {
 
   /** Subscribes are visited in order, so one whose place is not known stops the visit. */
   private void requireAllSubscribes(Key key, long least, long most) throws IOException {
-    byte kind = key == Key.OWNER && least == Key.ALERTING ? Records.NOTE : Records.SUBSCRIBE;
+    RecordKind kind =
+        key == Key.OWNER && least == Key.ALERTING ? RecordKind.NOTE : RecordKind.SUBSCRIBE;
     for (int doc : unfiled(kind, key, least, most)) {
       long own = key.of(position(doc), record(doc));
       if (own >= least && own <= most) {
@@ -317,10 +318,10 @@ final class IndexSegment extends Run {
   }
 
   @Override
-  byte kind(int doc) {
+  RecordKind kind(int doc) {
     return subscribes.get(doc)
-        ? Records.SUBSCRIBE
-        : renewals.get(doc) ? Records.NOTE : Records.POST;
+        ? RecordKind.SUBSCRIBE
+        : renewals.get(doc) ? RecordKind.NOTE : RecordKind.POST;
   }
 
   @Override
@@ -393,7 +394,7 @@ final class IndexSegment extends Run {
             }
             record = record(forRows, forRecords, passed);
             position = row(forRows, passed, POSITION).readLong();
-            boolean hasDigests = known != null && kind(passed) == Records.POST;
+            boolean hasDigests = known != null && kind(passed) == RecordKind.POST;
             digests = hasDigests ? Objects.requireNonNull(known).read(forDigests, posts++) : null;
             return take(placeOf(record, 0), passed++);
           }

@@ -2,6 +2,7 @@ package org.nearwatch.store.index;
 
 import java.util.List;
 import org.nearwatch.core.record.PostFacts;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Renewal;
 import org.nearwatch.core.record.Revision;
@@ -34,10 +35,10 @@ enum Key {
   static final long ALERTING = NONE - 2;
 
   long of(long position, byte[] record) {
-    if (Run.kindOf(record, 0) == Records.NOTE) {
+    if (Run.kindOf(record, 0) == RecordKind.NOTE) {
       return ofNote(position, record);
     }
-    boolean isPost = Records.kind(record, 0) == Records.POST;
+    boolean isPost = RecordKind.POST.isAt(record, 0);
     return switch (this) {
       case POSITION -> position;
       case ID ->
@@ -53,7 +54,7 @@ enum Key {
   }
 
   private long ofNote(long position, byte[] note) {
-    boolean revises = note[0] == Records.REVISE;
+    boolean revises = RecordKind.REVISE.isAt(note, 0);
     return switch (this) {
       case POSITION -> position;
       case ID -> hash(revises ? Records.target(note, 0) : Renewal.post(note, 0));
@@ -67,12 +68,12 @@ enum Key {
   }
 
   /** Whether a record of this kind can have it. A subscribe's expiry is known otherwise. */
-  boolean fits(byte kind) {
+  boolean fits(RecordKind kind) {
     return switch (this) {
       case POSITION, ID -> true;
-      case EXPIRY -> kind != Records.SUBSCRIBE;
-      case OWNER -> kind != Records.POST;
-      case SUBSCRIBE, PIN -> kind == Records.SUBSCRIBE;
+      case EXPIRY -> kind != RecordKind.SUBSCRIBE;
+      case OWNER -> kind != RecordKind.POST;
+      case SUBSCRIBE, PIN -> kind == RecordKind.SUBSCRIBE;
     };
   }
 

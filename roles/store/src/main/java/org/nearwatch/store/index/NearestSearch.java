@@ -15,6 +15,7 @@ import org.nearwatch.core.record.AttributeCodes;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.PostWords;
 import org.nearwatch.core.record.Reach;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.Where;
@@ -224,7 +225,7 @@ final class NearestSearch {
   }
 
   private boolean matches(byte[] post) {
-    if (Records.kind(post, 0) != Records.POST || !Where.passes(where, 0, where.length, post, 0)) {
+    if (!RecordKind.POST.isAt(post, 0) || !Where.passes(where, 0, where.length, post, 0)) {
       return false;
     }
     effortLeft -= Records.wordsTo(post, 0) - Records.wordsFrom(post, 0);

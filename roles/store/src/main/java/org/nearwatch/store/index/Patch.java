@@ -12,7 +12,7 @@ import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.nearwatch.core.io.Disk;
-import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.storage.Stored;
 
 /** The live docs of a damaged segment, while they are gathered. One thread has it at a time. */
@@ -70,7 +70,7 @@ public final class Patch {
   public List<Stored> notesAt(Blanks positions) {
     return records.long2ObjectEntrySet().stream()
         .filter(each -> positions.meet(each.getLongKey(), each.getLongKey()))
-        .filter(each -> Run.kindOf(each.getValue(), 0) == Records.NOTE)
+        .filter(each -> Run.kindOf(each.getValue(), 0) == RecordKind.NOTE)
         .map(each -> new Stored(each.getLongKey(), each.getValue()))
         .toList();
   }

@@ -84,6 +84,11 @@ final class RecentRemoves {
     }
   }
 
+  /** The remove at a position named a post of which the shard knows nothing. */
+  synchronized void forgetThrough(long at) {
+    since = Math.max(since, at);
+  }
+
   /** Forgets the posts that this ageing of the {@link States} lets go of. */
   synchronized void age() {
     while (size > 0 && pages.getLast().ats[pages.getLast().first] <= latestAtAgeing) {

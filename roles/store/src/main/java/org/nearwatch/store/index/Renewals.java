@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.PostFacts;
-import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Renewal;
 import org.nearwatch.storage.Stored;
 
@@ -31,7 +31,7 @@ record Renewals(List<Run> runs) {
             0,
             hash,
             (_, doc) -> {
-              live[0] = (run.states.isLive(doc) && run.kind(doc) == Records.NOTE) ? doc : -1;
+              live[0] = (run.states.isLive(doc) && run.kind(doc) == RecordKind.NOTE) ? doc : -1;
               return live[0] < 0;
             });
       }
@@ -40,7 +40,7 @@ record Renewals(List<Run> runs) {
       }
     }
     for (Run run : runs) {
-      for (int doc : run.unfiled(Records.NOTE, Key.ID, hash, hash)) {
+      for (int doc : run.unfiled(RecordKind.NOTE, Key.ID, hash, hash)) {
         long position = run.position(doc);
         if (position > post && Key.ID.of(position, run.record(doc)) == hash) {
           return new Found(run, doc, position);
@@ -60,7 +60,7 @@ record Renewals(List<Run> runs) {
           0,
           Key.hash(post),
           (_, doc) -> {
-            if (run.states.isLive(doc) && run.kind(doc) == Records.NOTE) {
+            if (run.states.isLive(doc) && run.kind(doc) == RecordKind.NOTE) {
               all.add(new Found(run, doc, run.position(doc)));
             }
             return true;
@@ -77,7 +77,7 @@ record Renewals(List<Run> runs) {
     for (long post : Key.positionsWith(of.key(Key.ID, renewal))) {
       for (Run run : runs) {
         int doc = run.find(post);
-        if (doc >= 0 && run.states.isLive(doc) && run.kind(doc) != Records.NOTE) {
+        if (doc >= 0 && run.states.isLive(doc) && run.kind(doc) != RecordKind.NOTE) {
           return post;
         }
       }
@@ -127,7 +127,7 @@ record Renewals(List<Run> runs) {
   /** Whether a doc's entry in the table of expiries still holds. */
   boolean expiryHolds(Run run, int doc) throws IOException {
     if (run.states.mayExpire(doc)
-        && run.kind(doc) != Records.NOTE
+        && run.kind(doc) != RecordKind.NOTE
         && of(run.position(doc)) != null) {
       run.states.renewed.set(doc);
     }

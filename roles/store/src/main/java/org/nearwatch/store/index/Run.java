@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 
 /** Records from one stretch of the feed, each a <em>doc</em> with a number, and with a state. */
@@ -109,11 +110,17 @@ abstract sealed class Run permits Tail, IndexSegment {
   abstract byte[] record(int doc) throws IOException;
 
   /** That of a post, of a subscribe, or of a note for a renewal or a revision. */
-  abstract byte kind(int doc);
+  abstract RecordKind kind(int doc);
 
   /** The {@link #kind} of a record's doc. */
-  static byte kindOf(byte[] data, int at) {
-    return data[at] == Records.REVISE ? Records.NOTE : Records.kind(data, at);
+  static RecordKind kindOf(byte[] data, int at) {
+    RecordKind kind = RecordKind.of(data, at);
+    return switch (kind) {
+      case POST, SUBSCRIBE, NOTE -> kind;
+      case REVISE -> RecordKind.NOTE;
+      case UNSUBSCRIBE, REMOVE, RESPELL, WIDEN, FILL, SLEEP, KEEP, PLAN, EDIT, CLAIM, REPOST ->
+          throw kind.outOfPlace();
+    };
   }
 
   /** A doc's key as the index has it, or 0 if that is damaged. It may read a whole table. */
@@ -138,7 +145,7 @@ abstract sealed class Run permits Tail, IndexSegment {
    * The live docs of a kind that may have a key in a range, though {@link #visit} does not give
    * them. See {@link IndexDoubts}.
    */
-  int[] unfiled(byte kind, Key key, long least, long most) {
+  int[] unfiled(RecordKind kind, Key key, long least, long most) {
     return IntArrays.EMPTY_ARRAY;
   }
 

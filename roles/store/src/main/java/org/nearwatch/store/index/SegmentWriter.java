@@ -8,6 +8,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.AttributeCodes;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.wire.WireWriter;
 
@@ -48,10 +49,10 @@ final class SegmentWriter {
 
   /** Gives the doc's number. A post's digests are worked out unless they are given. */
   int add(long position, byte[] record, byte @Nullable [] known) throws IOException {
-    byte kind = Run.kindOf(record, 0);
+    RecordKind kind = Run.kindOf(record, 0);
     addRow(position, kind, Records.latE7(record, 0), Records.lonE7(record, 0));
     out.next().raw(record, 0, record.length);
-    if (kind == Records.POST) {
+    if (kind == RecordKind.POST) {
       AttributeCodes.forEach(record, columns.of(docs));
       if (digests != null && known != null) {
         digests.add(known);
@@ -65,12 +66,12 @@ final class SegmentWriter {
   /** The same for one that has no record. */
   int add(long position, SpoiltDoc hole, IndexDoubts doubts) throws IOException {
     IndexSegment old = hole.from();
-    byte kind = old.kind(hole.doc());
+    RecordKind kind = old.kind(hole.doc());
     addRow(position, kind, hole.latE7(), hole.lonE7());
     // By this much of each record, ReadableRecords can find the rows.
-    out.next().u8(kind).i32(hole.latE7()).i32(hole.lonE7());
+    out.next().u8(kind.code()).i32(hole.latE7()).i32(hole.lonE7());
     out.addBadBlock();
-    if (kind == Records.POST) {
+    if (kind == RecordKind.POST) {
       if (hole.latE7() == SpoiltDoc.NOWHERE) {
         boxes.add(docs, old.boxes, old.boxes.leafOf(hole.doc()), position);
         spots.addVague(docs, old.boxes.spots(old.boxes.leafOf(hole.doc())));
@@ -85,13 +86,13 @@ final class SegmentWriter {
     return docs++;
   }
 
-  private void addRow(long position, byte kind, int latE7, int lonE7) {
+  private void addRow(long position, RecordKind kind, int latE7, int lonE7) {
     offsets[docs] = Math.toIntExact(out.length());
     places[docs] = (long) lonE7 << Integer.SIZE | Integer.toUnsignedLong(latE7);
     positions[docs] = position;
-    if (kind == Records.SUBSCRIBE) {
+    if (kind == RecordKind.SUBSCRIBE) {
       subscribes.set(docs);
-    } else if (kind == Records.NOTE) {
+    } else if (kind == RecordKind.NOTE) {
       renewals.set(docs);
     } else if (latE7 != SpoiltDoc.NOWHERE) {
       Sphere.unitVector(latE7, lonE7, vector, 0);

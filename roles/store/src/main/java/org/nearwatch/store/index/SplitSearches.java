@@ -35,7 +35,7 @@ public final class SplitSearches {
       IndexSegment segment = IndexSegment.open(wreck.disk(), part.file());
       try (var remains = new ReadableRecords(wreck.disk(), part, wreck.corrects())) {
         for (int doc : remains.liveDocs(_ -> true)) {
-          if (segment.kind(doc) != Records.POST) {
+          if (segment.kind(doc) != RecordKind.POST) {
             take(segment, doc, remains.doc(doc));
           }
         }
@@ -47,7 +47,7 @@ public final class SplitSearches {
 
   private void take(IndexSegment segment, int doc, Stored stored) throws IOException {
     byte[] record = stored.record();
-    if (record.length == 0 && segment.kind(doc) == Records.SUBSCRIBE) {
+    if (record.length == 0 && segment.kind(doc) == RecordKind.SUBSCRIBE) {
       lostSubscribes.add(stored.position());
     } else if (record.length == 0) {
       noteSubjectOf(segment, doc);

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.record.IndexTerms;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.wire.WireWriter;
 
@@ -80,7 +81,7 @@ final class Tail extends Run {
     for (Key key : Key.ALL) {
       keys(key).add(key.of(position, record));
     }
-    if (Records.kind(record, 0) == Records.POST) {
+    if (RecordKind.POST.isAt(record, 0)) {
       Sphere.unitVector(Records.latE7(record, 0), Records.lonE7(record, 0), own.vectors, 3 * doc);
       own.cells[doc] = CoarseCells.of(own.vectors, 3 * doc);
       someKeys.clear();
@@ -88,7 +89,7 @@ final class Tail extends Run {
       own.postings.addAll(someKeys, doc);
       own.posts.add(0, doc);
     }
-    if (Records.kind(record, 0) != Records.SUBSCRIBE) {
+    if (!RecordKind.SUBSCRIBE.isAt(record, 0)) {
       own.ids.add(Long.hashCode(keys(Key.ID).getLong(doc)), doc);
     }
     long expiry = keys(Key.EXPIRY).getLong(doc);
@@ -97,7 +98,7 @@ final class Tail extends Run {
     } else if (expiry < firstExpiries.topLong()) {
       firstExpiries.set(doc >> STRETCH_BITS, expiry);
     }
-    hasRenewals |= kindOf(record, 0) == Records.NOTE;
+    hasRenewals |= kindOf(record, 0) == RecordKind.NOTE;
   }
 
   void warmIds(LongArrayList hashes) {
@@ -151,7 +152,7 @@ final class Tail extends Run {
   }
 
   @Override
-  byte kind(int doc) {
+  RecordKind kind(int doc) {
     return kindOf(own.records.array(), own.offsets.getInt(doc));
   }
 

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.ReadAhead;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.storage.Stored;
 import org.nearwatch.store.index.TermPostings.Postings;
@@ -415,7 +416,7 @@ final class Walk implements Run.Probe {
         return false;
       }
       for (int doc = firstDoc; doc < Math.min(firstDoc + span, segment.size()); doc++) {
-        if (segment.kind(doc) == Records.POST) {
+        if (segment.kind(doc) == RecordKind.POST) {
           consider(doc);
         }
       }
