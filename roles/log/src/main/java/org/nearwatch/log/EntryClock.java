@@ -32,11 +32,19 @@ final class EntryClock {
   }
 
   long millis() {
+    return reviewed().millis();
+  }
+
+  TickAges.Now now() {
+    return new TickAges.Now(loop.nowMillis(), reviewed().earliestMillis(), time.latestMillis());
+  }
+
+  private TimeOfDay reviewed() {
     if (loop.nowMillis() >= reviewAtMillis) {
       reviewAtMillis = loop.nowMillis() + REVIEW_MILLIS;
       time.review(board.clocks(), nodes);
     }
-    return time.millis();
+    return time;
   }
 
   /** The state has taken in what another leader made. A node leads only once it has all that. */

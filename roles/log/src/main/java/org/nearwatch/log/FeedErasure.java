@@ -58,7 +58,7 @@ final class FeedErasure {
       env.loop().every(LOOK_MILLIS, this::look);
     }
     plan = ledger.state().plan();
-    old = ledger.oldThrough();
+    old = ledger.ages().oldForErasure();
     if (due == null || ledger.ticks().start() >= due.through()) {
       due = new Due(old, env.loop().nowMillis());
     }

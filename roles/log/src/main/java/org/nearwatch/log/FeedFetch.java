@@ -23,7 +23,9 @@ import org.nearwatch.log.FetchServer.Request;
  * ended.
  */
 final class FeedFetch {
-  /** After fetching this much the source has moved on, and it pays to ask it again. */
+  /**
+   * After fetching this much the source has moved on, and less may be wanted, so it is asked again.
+   */
   private static final long LONG_ROUND_BYTES = 64 << 20;
 
   /** Hears, off the loop, what is still to be fetched: at first, and after each file. */
@@ -40,7 +42,12 @@ final class FeedFetch {
    * @param leastInDispute stands for {@code leastIndex} at a source that is in dispute
    * @param asWitness the asker will vouch for feeds by that state, as a backup does not
    */
-  record Wish(long leastIndex, long leastInDispute, boolean evenFromLeader, boolean asWitness) {}
+  record Wish(long leastIndex, long leastInDispute, boolean evenFromLeader, boolean asWitness) {
+    WireWriter request() {
+      WireWriter out = new WireWriter().u8(Request.DESCRIBE.ordinal()).varint(leastIndex);
+      return out.varint(leastInDispute + 1).bool(evenFromLeader).bool(asWitness);
+    }
+  }
 
   /** A checkpoint whose files are here, unchecked, and what its source lacks of them. */
   record Fetched(LogCheckpoint checkpoint, List<Hole> holes) {}
@@ -80,12 +87,9 @@ final class FeedFetch {
 
   private void describe() {
     roundBytes = 0;
-    WireWriter request = new WireWriter().u8(Request.DESCRIBE.ordinal()).varint(wish.leastIndex());
+    lacks.clear();
     source.ask(
-        request
-            .varint(wish.leastInDispute() + 1)
-            .bool(wish.evenFromLeader())
-            .bool(wish.asWitness()),
+        wish.request(),
         in -> {
           LogCheckpoint described = wanted.apply(LogCheckpoint.decode(in.bytes()));
           List<Hole> holes = new ArrayList<>();
@@ -159,13 +163,13 @@ final class FeedFetch {
   }
 
   private void goOn() {
-    if (!lacks.isEmpty()) {
+    if (roundBytes > LONG_ROUND_BYTES) {
+      describe();
+    } else if (!lacks.isEmpty()) {
       Lack next = lacks.removeFirst();
       WireWriter read = new WireWriter().u8(Request.READ.ordinal()).string(next.name());
       read.varint(next.from()).varint(next.to() - next.from());
       source.ask(read, piece -> store(next, piece), () -> end(null));
-    } else if (roundBytes > LONG_ROUND_BYTES) {
-      describe();
     } else {
       end(fetched);
     }

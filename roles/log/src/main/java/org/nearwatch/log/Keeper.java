@@ -47,6 +47,11 @@ final class Keeper {
     /** The position at and before which no matcher needs the feed. */
     long unneededPosition(Ledger ledger);
 
+    /** The same, for a state that is about to be copied. */
+    long unneededPosition(FeedState copied);
+
+    TickAges.Now now();
+
     /** How much of the newest feed to keep even so. */
     long keepBytes(Ledger ledger);
 
@@ -83,6 +88,9 @@ final class Keeper {
   /** It has offered those through this one, and would have to start over to do so again. */
   private long takenIndex = -1;
 
+  /** Where the ticks ended in the ledger that is being replaced, if that could be opened. */
+  private long ownEnd = Long.MAX_VALUE;
+
   private boolean goneBack;
   private boolean toldWhatIsNeeded;
   private boolean triedDisk;
@@ -106,7 +114,7 @@ final class Keeper {
   Keeper(Env env, Settings settings, List<Address> peers, Owner owner) {
     this.env = env;
     this.settings = settings;
-    mender = new LedgerMender(env, settings, peers);
+    mender = new LedgerMender(env, settings, peers, owner::unneededPosition);
     this.owner = owner;
     isSole = peers.isEmpty();
     env.loop().execute(this::step);
@@ -237,6 +245,23 @@ final class Keeper {
     env.loop().offload(work, _ -> busy = false, this::failed);
   }
 
+  /**
+   * Runs a task between two pieces of disk work. None follows until it has called {@link #goOn}.
+   */
+  void whenIdle(Runnable task) {
+    if (busy) {
+      env.loop().schedule(STEP_MILLIS, () -> whenIdle(task));
+    } else {
+      busy = true;
+      task.run();
+    }
+  }
+
+  void goOn() {
+    busy = false;
+    step();
+  }
+
   private void startOver() {
     takenIndex = -1;
     goneBack = false;
@@ -249,6 +274,7 @@ final class Keeper {
         && segment.equals(from.segment(segment.name()))) {
       // In a dispute the last checkpoint stays.
       worthSaving = !owner.isDisputed();
+      mender.suspect(segment.name());
       mend(from, cause);
     }
   }
@@ -363,13 +389,15 @@ final class Keeper {
 
   private void copy() {
     busy = true;
-    if (ledger != null && !damaged) {
-      mender.trust(ledger.syncedFiles());
+    if (ledger != null) {
+      ownEnd = ledger.ticks().segments().isEmpty() ? -1 : ledger.ticks().end();
+      ledger.ticks().holes().forEach(hole -> mender.suspect(hole.name()));
     }
     closeLedger();
     mender.tryOnce(
         wantedIndex(),
         neededIndex,
+        ownEnd,
         durable.index() < takenIndex,
         opened -> {
           busy = false;
@@ -448,6 +476,7 @@ final class Keeper {
     }
     busy = true;
     trimmedAtMillis = now;
+    open.ages().review(owner.now(), open.ticks().start());
     Loop.Work<?> work = open.trim(owner.unneededPosition(open), owner.keepBytes(open));
     env.loop().offload(work, _ -> busy = false, this::failed);
   }
@@ -464,6 +493,7 @@ final class Keeper {
     }
     busy = true;
     checkpointAtMillis = env.loop().nowMillis();
+    open.ages().review(owner.now(), open.ticks().start());
     env.loop()
         .offload(
             open.checkpoint(

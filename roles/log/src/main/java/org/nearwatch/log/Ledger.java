@@ -11,8 +11,6 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.nearwatch.core.cluster.Erasure;
-import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Disk;
@@ -30,15 +28,6 @@ import org.nearwatch.core.wire.WireWriter;
 final class Ledger {
   /** The default retention is then 32 files, and one is soon checked or fetched. */
   private static final long LARGEST_SEGMENT_BYTES = 32 << 20;
-
-  /** The feed is kept for alerts up to one such part of their retention too long. */
-  private static final int ALERT_STEPS = 32;
-
-  /**
-   * A reader that is too late is told the oldest position by the roster. That must stand for longer
-   * than the news takes, or the reader is sent from one trimmed position to the next.
-   */
-  private static final long LEAST_ALERT_STEP_MILLIS = 2 * Roster.DOWN_AFTER_MILLIS;
 
   /** One page, which is the least that a file takes. */
   private static final long SMALLEST_SEGMENT_BYTES = 4 << 10;
@@ -63,8 +52,7 @@ final class Ledger {
 
   private final Series ticks;
   private final Series keys;
-  private final TickAges ages;
-  private final TickAges alertAges;
+  private final FeedAges ages;
   private final WireWriter scratch = new WireWriter();
   private FeedState state;
   private @Nullable Integer loadedChecksum;
@@ -80,11 +68,7 @@ final class Ledger {
     ticks =
         new Series(disk, LogCheckpoint.TICKS, segmentBytes(settings.get(Setting.RETENTION_BYTES)));
     keys = new Series(disk, LogCheckpoint.KEYS, segmentBytes(16L * window));
-    Erasure erasure = Erasure.of(settings);
-    ages = new TickAges(erasure.stepMillis(), erasure.feedMillis());
-    long alertMillis = 1000 * settings.get(Setting.ALERT_RETENTION_SECONDS);
-    alertAges =
-        new TickAges(Math.max(LEAST_ALERT_STEP_MILLIS, alertMillis / ALERT_STEPS), alertMillis);
+    ages = new FeedAges(settings);
     state = new FeedState(Rules.unnamed(settings), salt);
   }
 
@@ -175,7 +159,17 @@ final class Ledger {
     String damage = null;
     List<LogCheckpoint.Listed> damaged = new ArrayList<>();
     List<LogCheckpoint.Listed> files = checkpoint.files();
-    for (LogCheckpoint.Listed listed : files.subList(assumeOldTicks(files, known), files.size())) {
+    Set<String> names = known.stream().map(LogCheckpoint.Listed::name).collect(toSet());
+    Set<LogCheckpoint.Listed> unchanged = new HashSet<>(known);
+    for (int i = 0; i < files.size(); i++) {
+      LogCheckpoint.Listed listed = files.get(i);
+      // The last known one is read, so that all which was copied after it must continue it.
+      if (unchanged.contains(listed)
+          && i + 1 < files.size()
+          && names.contains(files.get(i + 1).name())
+          && assume(listed, files.get(i + 1), damage == null)) {
+        continue;
+      }
       Series series = keys.owns(listed.name()) ? keys : ticks;
       FrameSegment.Frames frames =
           damage != null ? (_, _, _) -> {} : series.equals(keys) ? keyFrames : this::checkTick;
@@ -231,29 +225,27 @@ final class Ledger {
     return true;
   }
 
-  /**
-   * Returns how many of the first files it took. The last known one is left to be read, so that all
-   * which was copied after it must continue its checksum.
-   */
-  private int assumeOldTicks(List<LogCheckpoint.Listed> files, List<LogCheckpoint.Listed> known)
+  /** Takes a file of ticks on trust, but for its first, and says whether it could. */
+  private boolean assume(LogCheckpoint.Listed listed, LogCheckpoint.Listed next, boolean chains)
       throws IOException {
-    Set<String> names = known.stream().map(LogCheckpoint.Listed::name).collect(toSet());
-    Set<LogCheckpoint.Listed> unchanged = new HashSet<>(known);
-    int taken = 0;
-    for (; taken + 1 < files.size(); taken++) {
-      LogCheckpoint.Listed next = files.get(taken + 1);
-      if (!ticks.owns(next.name())
-          || !names.contains(next.name())
-          || !unchanged.contains(files.get(taken))
-          || !ticks.assume(files.get(taken), next.start())) {
-        break;
-      }
-      ticks
-          .segments()
-          .getLast()
-          .readFirst((start, _, tick) -> noteAge(start, Tick.readStored(tick)));
+    if (!ticks.owns(listed.name())
+        || !ticks.owns(next.name())
+        || !ticks.assume(listed, next.start())) {
+      return false;
     }
-    return taken;
+    ticks
+        .segments()
+        .getLast()
+        .readFirst(
+            (start, _, payload) -> {
+              Tick first = Tick.readStored(payload);
+              if (chains && !chainsTo(first.checksumBefore())) {
+                throw new MalformedException(listed.name() + " does not continue the file before");
+              }
+              ages.noteUnread(start, first.wallMillis());
+            });
+    loadedChecksum = null;
+    return true;
   }
 
   private void checkTick(long start, long end, WireReader payload) {
@@ -262,7 +254,7 @@ final class Ledger {
       throw new MalformedException("the frame after " + start + " holds another tick");
     }
     loadedChecksum = tick.checksumAfter();
-    noteAge(start, tick);
+    ages.note(start, tick.wallMillis());
   }
 
   /** Files that were begun here and copied on from elsewhere may be of two feeds. */
@@ -276,6 +268,7 @@ final class Ledger {
     }
     for (String name : disk.list()) {
       if (name.equals(Patchwork.DRAFT)
+          || name.equals(Backfill.DRAFT)
           || (Leftovers.isMark(name) && !keepMarks)
           || (LogCheckpoint.isSegment(name) && segment(name) == null)) {
         disk.delete(name);
@@ -312,8 +305,8 @@ final class Ledger {
     } else {
       tick.writeWithoutChecksums(scratch.clear());
     }
-    boolean apart = state.plan().hasStore() && ages.beginsStep(tick);
-    noteAge(framedPosition, tick);
+    boolean apart = state.plan().hasStore() && ages.beginsFile(tick.wallMillis());
+    ages.note(framedPosition, tick.wallMillis());
     // A leap belongs to the frame that follows it, so that frames leave no gap.
     ticks.add(framedPosition, tick.endPosition(), scratch.array(), scratch.size(), apart);
     framedPosition = tick.endPosition();
@@ -348,27 +341,48 @@ final class Ledger {
     };
   }
 
-  /** Through where the feed is so old that a cluster with a store must erase it. */
-  long oldThrough() {
-    return ages.oldThrough(state.heartbeat().wallMillis());
-  }
-
-  private void noteAge(long afterPosition, Tick tick) {
-    ages.note(afterPosition, tick);
-    alertAges.note(afterPosition, tick);
+  FeedAges ages() {
+    return ages;
   }
 
   /** Of the segments that have a tick from within {@link Setting#ALERT_RETENTION_SECONDS}. */
   long bytesForAlerts() {
-    long old = oldForAlerts();
+    long old = ages.oldForAlerts();
     return ticks.segments().stream()
         .filter(each -> each.end() > old)
         .mapToLong(FrameSegment::length)
         .sum();
   }
 
-  private long oldForAlerts() {
-    return alertAges.oldThrough(state.heartbeat().wallMillis());
+  /** A segment that leads up to the first, and the date of its last tick. */
+  record Older(FrameSegment segment, long wallMillis) {}
+
+  /**
+   * The blocking work that checks a synced draft of such a segment, and gives it its name. Call
+   * {@link #prepend} with its result before the next checkpoint.
+   */
+  Loop.Work<Older> takeOlder(String draft, String name) {
+    LogCheckpoint.Listed first = listed(ticks.segments().stream().limit(1)).getFirst();
+    return () -> {
+      OlderTicks.Lead lead = OlderTicks.lead(disk, draft, first);
+      if (lead == null) {
+        throw new IOException(name + " does not lead up to " + first.name());
+      }
+      Leftovers.deleteMarks(disk);
+      disk.rename(draft, name);
+      FrameSegment segment = new FrameSegment(disk, name);
+      segment.load(lead.length(), (_, _, _) -> {});
+      if (segment.length() < lead.length()) {
+        segment.close();
+        throw new FrameSegment.DamagedException(name, segment.length());
+      }
+      return new Older(segment, lead.wallMillis());
+    };
+  }
+
+  void prepend(Older older) {
+    ages.prepend(older.segment().start(), older.segment().end(), older.wallMillis());
+    ticks.prepend(older.segment());
   }
 
   /** The present state. */
@@ -409,10 +423,8 @@ final class Ledger {
     List<FrameSegment> dropped = new ArrayList<>(keys.trim(forgotten, 0));
     dropped.addAll(ticks.trim(unneededPosition, keepBytes));
     if (state.plan().hasStore()) {
-      dropped.addAll(ticks.trim(Math.min(unneededPosition, oldThrough()), 0));
+      dropped.addAll(ticks.trim(Math.min(unneededPosition, ages.oldForErasure()), 0));
     }
-    ages.forgetBefore(ticks.start());
-    alertAges.forgetBefore(Math.max(ticks.start(), oldForAlerts() - 1));
     List<FrameSegment> grown =
         Stream.concat(
                 ticks.segments().stream().filter(each -> each.end() > synced.position()),
@@ -501,12 +513,6 @@ final class Ledger {
   /** The checkpoint that is on the disk. A new ledger has an empty one, at no entry. */
   Synced lastSynced() {
     return synced;
-  }
-
-  /** Those of its files that are just as that checkpoint lists them. */
-  List<LogCheckpoint.Listed> syncedFiles() {
-    Set<LogCheckpoint.Listed> listed = new HashSet<>(synced.checkpoint().files());
-    return describe().files().stream().filter(listed::contains).toList();
   }
 
   boolean hasUnsyncedRecords() {

@@ -3,14 +3,17 @@ package org.nearwatch.log;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
+import org.nearwatch.log.LogCheckpoint.Listed;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,11 +32,10 @@ final class LedgerMender {
   private final Settings settings;
   private final List<Address> peers;
 
-  /**
-   * The synced files of the ledger that a copy is to replace, unless any damage has been seen
-   * since.
-   */
-  private List<LogCheckpoint.Listed> trusted = List.of();
+  private final ToLongFunction<FeedState> unneeded;
+
+  /** The files in which damage has been seen. The disk's other old ticks are taken on trust. */
+  private final Set<String> suspects = new HashSet<>();
 
   private boolean ownFlawed;
   private @Nullable String obstacle;
@@ -42,7 +44,10 @@ final class LedgerMender {
   private int refusalsInARow;
   private long damages;
 
-  LedgerMender(Env env, Settings settings, List<Address> peers) {
+  /** {@code unneeded} gives the position at and before which no holder needs a state's feed. */
+  LedgerMender(
+      Env env, Settings settings, List<Address> peers, ToLongFunction<FeedState> unneeded) {
+    this.unneeded = unneeded;
     this.env = env;
     this.settings = settings;
     this.peers = peers;
@@ -50,7 +55,7 @@ final class LedgerMender {
 
   /** A ledger is open. */
   void startOver() {
-    trusted = List.of();
+    suspects.clear();
     ownFlawed = false;
     obstacle = null;
     fetches = 0;
@@ -58,8 +63,12 @@ final class LedgerMender {
     refusalsInARow = 0;
   }
 
-  void trust(List<LogCheckpoint.Listed> files) {
-    trusted = files;
+  void suspect(String name) {
+    suspects.add(name);
+  }
+
+  private List<Listed> trustedOf(List<Listed> own) {
+    return own.stream().filter(file -> !suspects.contains(file.name())).toList();
   }
 
   void ownIsFlawed(IOException cause) {
@@ -68,7 +77,6 @@ final class LedgerMender {
   }
 
   private void noteDamage(IOException cause) {
-    trusted = List.of();
     if (obstacle == null) {
       LOG.warn(
           "{}; mending it from {}",
@@ -88,12 +96,17 @@ final class LedgerMender {
   }
 
   /**
+   * @param ownEnd where the disk's ticks end; -1 if it has none, and the greatest long if unknown
    * @param ownGoesBack the disk's checkpoint is from before entries that were taken. The consensus
    *     can start over only while all nodes are up, so it is used only once each has refused.
    * @param done gets null on failure
    */
   void tryOnce(
-      long wantedIndex, long neededIndex, boolean ownGoesBack, Consumer<@Nullable Ledger> done) {
+      long wantedIndex,
+      long neededIndex,
+      long ownEnd,
+      boolean ownGoesBack,
+      Consumer<@Nullable Ledger> done) {
     Outcome outcome = new Outcome(done);
     if (peers.isEmpty()
         || (ownFlawed
@@ -103,7 +116,8 @@ final class LedgerMender {
       env.loop()
           .offload(
               () -> LogCheckpoint.readOwn(env.disk()),
-              own -> new Salvage(env, settings, peers, own, outcome).openOwn(),
+              own ->
+                  new Salvage(env, settings, peers, own, outcome).openOwn(trustedOf(own.files())),
               outcome::failed);
       return;
     }
@@ -113,14 +127,44 @@ final class LedgerMender {
     List<Address> sources = new ArrayList<>(peers);
     Collections.rotate(sources, -fetches);
     fetchesSinceOwn++;
-    fetch(
-        sources,
+    var wish =
         new FeedFetch.Wish(
-            wantedIndex, neededIndex, fetches++ >= peers.size(), /* asWitness= */ true),
-        outcome);
+            wantedIndex, neededIndex, fetches++ >= peers.size(), /* asWitness= */ true);
+    fetch(sources, wish, ownEnd, outcome);
   }
 
-  private void fetch(List<Address> sources, FeedFetch.Wish wish, Outcome outcome) {
+  /** What the disk's checkpoint lists, if it can be read. Blocks. */
+  private List<Listed> ownFiles() {
+    try {
+      return LogCheckpoint.readOwn(env.disk()).files();
+    } catch (Ledger.FlawedException none) {
+      return List.of();
+    }
+  }
+
+  /**
+   * Leaves out the ticks that are kept only for readers of alerts, which the {@link Backfill} can
+   * fetch while the node takes part. Not if they would join some that are here.
+   */
+  private LogCheckpoint withoutOldTicks(LogCheckpoint described, long ownEnd) {
+    List<Listed> ticks = described.filesOf(LogCheckpoint.TICKS);
+    FeedState state = described.readState(settings, 0);
+    if (ticks.isEmpty() || ownEnd >= ticks.getFirst().start() || !state.plan().hasStore()) {
+      return described;
+    }
+    long needed = unneeded.applyAsLong(state);
+    int first = ticks.size() - 1;
+    long bytes = ticks.getLast().length();
+    while (first > 0
+        && (ticks.get(first).start() > needed || bytes < settings.get(Setting.RETENTION_BYTES))) {
+      bytes += ticks.get(--first).length();
+    }
+    List<Listed> files = new ArrayList<>(described.files());
+    files.removeAll(Set.copyOf(ticks.subList(0, first)));
+    return new LogCheckpoint(described.version(), files, described.state());
+  }
+
+  private void fetch(List<Address> sources, FeedFetch.Wish wish, long ownEnd, Outcome outcome) {
     FetchLink link = new FetchLink(env, sources.getFirst());
     long reserve = Math.min(settings.get(Setting.DISK_RESERVE_BYTES), Long.MAX_VALUE / 2);
     var _ =
@@ -128,7 +172,7 @@ final class LedgerMender {
             env,
             link,
             wish,
-            UnaryOperator.identity(),
+            described -> withoutOldTicks(described, ownEnd),
             (described, lacking) -> {
               if (env.disk().freeBytes() < lacking + reserve) {
                 FormerSegments.dropReplaced(env.disk(), described);
@@ -140,10 +184,23 @@ final class LedgerMender {
               if (fetched == null) {
                 outcome.done.accept(null);
               } else {
-                new Salvage(env, settings, sources, fetched.checkpoint(), outcome)
-                    .openCopy(trusted, fetched.holes());
+                openCopy(sources, fetched, outcome);
               }
             });
+  }
+
+  private void openCopy(List<Address> sources, FeedFetch.Fetched fetched, Outcome outcome) {
+    record Joined(LogCheckpoint checkpoint, List<Listed> own) {}
+    env.loop()
+        .offload(
+            () -> {
+              List<Listed> own = ownFiles();
+              return new Joined(OlderTicks.keptIn(fetched.checkpoint(), own, env.disk()), own);
+            },
+            joined ->
+                new Salvage(env, settings, sources, joined.checkpoint(), outcome)
+                    .openCopy(trustedOf(joined.own()), fetched),
+            outcome::failed);
   }
 
   private final class Outcome implements Salvage.Listener {

@@ -97,6 +97,16 @@ final class Leftovers {
     }
   }
 
+  /** Durably, once the disk's checkpoint lists no file that they stand for. */
+  static void deleteMarks(Disk disk) throws IOException {
+    for (String name : disk.list()) {
+      if (isMark(name)) {
+        disk.delete(name);
+        disk.syncNames();
+      }
+    }
+  }
+
   static boolean isMark(String name) {
     return name.startsWith(MARK);
   }

@@ -51,6 +51,7 @@ public final class LogNode implements Node {
   private final Escrow escrow;
   private final StoredTicks stored;
   private final HoleWatch holes;
+  private final Backfill backfill;
   private final FetchServer copies;
   private final FeedServer readers;
   private final PlanServer plans;
@@ -92,6 +93,9 @@ public final class LogNode implements Node {
     escrow = new Escrow(env, peers, keeper, new Members(), this::noteCommitted);
     stored = new StoredTicks(env.loop(), keeper, escrow);
     holes = new HoleWatch(env, peers, keeper, board);
+    backfill =
+        new Backfill(
+            env, peers, otherLogs, board, keeper, ledger -> isReady() && alerts.wantsOlder(ledger));
     readers = new FeedServer(env, stored);
     plans = new PlanServer(env);
     consensus = factory.start(new State());
@@ -161,6 +165,7 @@ public final class LogNode implements Node {
     keeper.report(status);
     erasure.report(status, ledger == null ? Long.MAX_VALUE : ledger.ticks().start());
     holes.report(status);
+    backfill.report(status);
     copies.report(status);
     escrow.report(status);
     shortfall.report(status);
@@ -267,6 +272,9 @@ public final class LogNode implements Node {
       }
       records += tick.count();
       ledger.add(tick, keyRows);
+      if (isReady()) {
+        ledger.ages().witness(clock.now().latestMillis());
+      }
       announcements.add(() -> readers.publish(tick));
       if (tick.isPlan()) {
         int extended = planChecksum;
@@ -431,6 +439,16 @@ public final class LogNode implements Node {
     }
 
     @Override
+    public long unneededPosition(FeedState copied) {
+      return trimming.hold(copied.plan(), 0, copied.position(), /* hasRoom= */ true).position();
+    }
+
+    @Override
+    public TickAges.Now now() {
+      return clock.now();
+    }
+
+    @Override
     public long keepBytes(Ledger ledger) {
       return Math.max(retentionBytes, alerts.keepBytes(ledger));
     }
@@ -465,6 +483,7 @@ public final class LogNode implements Node {
       if (released != null && !escrow.isDisputed() && holes.impasse() == null) {
         consensus.release(released);
       }
+      backfill.review();
     }
   }
 }

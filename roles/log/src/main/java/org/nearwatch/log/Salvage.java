@@ -41,51 +41,68 @@ final class Salvage {
     this.listener = listener;
   }
 
-  /** For the disk's own checkpoint, of which no sound frame is replaced. */
-  void openOwn() {
-    open(List.of(), _ -> false, flaw -> mend(flaw, _ -> true, listener::failed));
+  /**
+   * For the disk's own checkpoint, of which no sound frame is replaced.
+   *
+   * @param known as in {@link Ledger#open}
+   */
+  void openOwn(List<Listed> known) {
+    open(known, _ -> false, flaw -> mend(flaw, known, _ -> true, listener::failed));
   }
 
   /**
-   * For the checkpoint of the first of the peers. Files that were begun here may be of another
-   * feed. So if mending the damage is not enough, that peer's frames replace this node's.
-   *
-   * @param known as in {@link Ledger#open}
-   * @param holes that peer's. Any other might hide the place where two feeds meet.
+   * For the checkpoint of the first of the peers, and any {@link OlderTicks}. Files that were begun
+   * here may be of another feed. So if mending the damage is not enough, that peer's frames replace
+   * this node's. Only its holes and those in the older ticks are borne, since any other might hide
+   * the place where two feeds meet.
    */
-  void openCopy(List<Listed> known, List<Hole> holes) {
-    open(known, _ -> false, flaw -> mend(flaw, holes::contains, _ -> replaceAll(flaw.files())));
+  void openCopy(List<Listed> known, FeedFetch.Fetched fetched) {
+    List<Listed> theirs = fetched.checkpoint().files();
+    Predicate<Hole> borne =
+        hole ->
+            fetched.holes().contains(hole)
+                || theirs.stream().noneMatch(file -> file.name().equals(hole.name()));
+    Salvage alone = new Salvage(env, settings, peers, fetched.checkpoint(), listener);
+    open(
+        known,
+        _ -> false,
+        flaw ->
+            mend(
+                flaw,
+                known,
+                borne,
+                _ -> alone.replaceAll(flaw.files().stream().filter(theirs::contains).toList())));
   }
 
   private void mend(
-      Ledger.FlawedException flaw, Predicate<Hole> borne, Consumer<IOException> otherwise) {
+      Ledger.FlawedException flaw,
+      List<Listed> known,
+      Predicate<Hole> borne,
+      Consumer<IOException> otherwise) {
     listener.flawed(flaw);
     if (flaw.files().isEmpty()) {
       otherwise.accept(flaw);
     } else {
-      mendEach(flaw.files(), null, borne, otherwise);
+      mendEach(
+          flaw.files(),
+          null,
+          failure ->
+              open(known, borne, left -> otherwise.accept(failure == null ? left : failure)));
     }
   }
 
   /** A file that cannot be mended is left as it is, and keeps no other from being mended. */
   private void mendEach(
-      List<Listed> files,
-      @Nullable IOException failure,
-      Predicate<Hole> borne,
-      Consumer<IOException> otherwise) {
+      List<Listed> files, @Nullable IOException failure, Consumer<@Nullable IOException> done) {
     if (files.isEmpty()) {
-      open(List.of(), borne, flaw -> otherwise.accept(failure == null ? flaw : failure));
+      done.accept(failure);
       return;
     }
     patch(
         files.subList(0, 1),
         /* ownFirst= */ true,
         failed ->
-            mendEach(
-                files.subList(1, files.size()),
-                failed == null ? failure : failed,
-                borne,
-                otherwise));
+            mendEach(files.subList(1, files.size()), failed == null ? failure : failed, done));
   }
 
   /** The damaged files go first, so that a frame which nobody has ends the attempt early. */

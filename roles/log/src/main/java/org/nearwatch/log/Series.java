@@ -67,6 +67,17 @@ final class Series {
     return false;
   }
 
+  /** Takes back a whole segment that ends where the first starts. */
+  void prepend(FrameSegment older) {
+    segments.addFirst(older);
+    written++;
+  }
+
+  /** The length at which a segment is closed. */
+  long segmentBytes() {
+    return segmentBytes;
+  }
+
   List<Hole> holes() {
     return segments.stream().flatMap(segment -> segment.holes().stream()).toList();
   }

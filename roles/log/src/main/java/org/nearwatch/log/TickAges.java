@@ -2,18 +2,46 @@ package org.nearwatch.log;
 
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.nearwatch.core.record.Tick;
+import org.nearwatch.core.cluster.Clocks;
 
 /**
  * Knows how old the stored ticks are, to a step. It goes by the times in the ticks, so a restart
  * loses nothing, and all nodes find a step to begin at the same tick.
  */
 final class TickAges {
+  /*
+   * Trimming cannot be undone, and one clock may have dated any tick. So a date that runs back makes
+   * nothing old, unless what it runs back from is still to come. That may keep too much after a fast
+   * clock, so a step is also old once this process has had it for long enough.
+   */
+
+  /** By the steady clock, and by the {@link Clocks#bounds} of the hosts. */
+  record Now(long steadyMillis, long earliestMillis, long latestMillis) {}
+
+  private static final long UNSEEN = Long.MIN_VALUE;
+
+  private static final class Step {
+    final long number;
+
+    /** Later than its number if its ticks were seen to be made after their dates. */
+    long madeIn;
+
+    /** Its last tick was here by this time of the steady clock. */
+    long seenAtMillis = UNSEEN;
+
+    Step(long number) {
+      this.number = number;
+      madeIn = number;
+    }
+  }
+
   private final long stepMillis;
   private final long oldMillis;
 
-  /** The number of each step, by the position after which its ticks begin. */
-  private final NavigableMap<Long, Long> steps = new TreeMap<>();
+  /** By the position after which their ticks begin. */
+  private final NavigableMap<Long, Step> steps = new TreeMap<>();
+
+  private long oldThrough;
 
   /** A tick is old at the age of {@code oldMillis}. */
   TickAges(long stepMillis, long oldMillis) {
@@ -21,30 +49,55 @@ final class TickAges {
     this.oldMillis = oldMillis;
   }
 
-  boolean beginsStep(Tick next) {
-    return steps.isEmpty() || steps.lastEntry().getValue() != stepOf(next.wallMillis());
+  boolean beginsStep(long wallMillis) {
+    return steps.isEmpty() || steps.lastEntry().getValue().number != stepOf(wallMillis);
   }
 
-  /** Takes ticks in order. It needs at least the first of each segment. */
-  void note(long afterPosition, Tick tick) {
-    if (beginsStep(tick)) {
-      steps.put(afterPosition, stepOf(tick.wallMillis()));
+  /** Takes dates in the order of their ticks. Each stands for all up to the next that is noted. */
+  void note(long afterPosition, long wallMillis) {
+    if (beginsStep(wallMillis)) {
+      steps.put(afterPosition, new Step(stepOf(wallMillis)));
     }
+    steps.lastEntry().getValue().seenAtMillis = UNSEEN;
   }
 
-  /**
-   * The end of the last step that is old and has another after it, or 0. What precedes it is older
-   * still, though a clock that ran ahead may have dated it later.
-   */
-  long oldThrough(long wallMillis) {
-    long firstKept = stepOf(wallMillis - oldMillis);
-    long through = 0;
+  /** The tick that was noted last has just been made, whatever its date. */
+  void witness(long latestMillis) {
+    Step last = steps.lastEntry().getValue();
+    last.madeIn = Math.max(last.madeIn, stepOf(latestMillis - 2 * Clocks.TOLERANCE_MILLIS));
+  }
+
+  /** Takes the ticks in {@code (start, end]}, which precede all others, by their newest date. */
+  void prepend(long start, long end, long wallMillis) {
+    var following = steps.floorEntry(end);
+    if (following != null) {
+      steps.headMap(end).clear();
+      steps.put(end, following.getValue());
+    }
+    steps.put(start, new Step(stepOf(wallMillis)));
+  }
+
+  /** Finds the last step that is old and has another after it. What precedes it is older still. */
+  void review(Now now) {
+    long firstKept = stepOf(now.earliestMillis() - oldMillis);
+    long newest = Long.MIN_VALUE;
     boolean old = false;
-    for (var step : steps.entrySet()) {
-      through = old ? step.getKey() : through;
-      old = step.getValue() < firstKept;
+    for (var entry : steps.entrySet()) {
+      oldThrough = old ? Math.max(oldThrough, entry.getKey()) : oldThrough;
+      Step step = entry.getValue();
+      step.seenAtMillis = step.seenAtMillis == UNSEEN ? now.steadyMillis() : step.seenAtMillis;
+      old =
+          (step.madeIn >= newest && step.madeIn < firstKept)
+              || now.steadyMillis() - step.seenAtMillis >= oldMillis + stepMillis;
+      if (step.madeIn <= stepOf(now.latestMillis())) {
+        newest = Math.max(newest, step.madeIn);
+      }
     }
-    return through;
+  }
+
+  /** The end of that step, or 0. */
+  long oldThrough() {
+    return oldThrough;
   }
 
   void forgetBefore(long position) {

@@ -173,6 +173,16 @@ public final class LogFilesTarget implements Target {
     }
 
     @Override
+    public long unneededPosition(FeedState copied) {
+      return 0;
+    }
+
+    @Override
+    public TickAges.Now now() {
+      return new TickAges.Now(0, 0, 0);
+    }
+
+    @Override
     public long keepBytes(Ledger ledger) {
       return SETTINGS.get(Setting.RETENTION_BYTES);
     }
