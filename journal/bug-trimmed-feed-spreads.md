@@ -20,7 +20,7 @@ The warning now stays until the feed is as long again as it was.
 
 [That was left](a-day-of-feed.md) for want of a feed that grows backwards.
 
-- A node with no ticks that join the others' fetches only `retention_bytes` and what the holders need. If it has yet to hear the
+- A node that copies a state fetches only `retention_bytes` and what the holders need. If it has yet to hear the
   holders it begins on everything, so a fetch now asks again after each 64 MiB, and not only at its end.
 - A node that has met damage takes its other old files on trust, as a start does. In the simulation, mending one file of 190 read
   1.85 MB, which was every file twice, and now under 0.73 MB, most of it first ticks and checkpoints. In a single server all writes waited for that.

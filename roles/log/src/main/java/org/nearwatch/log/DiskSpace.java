@@ -32,6 +32,8 @@ final class DiskSpace {
   /** The heaviest feed writes a tenth of the default reserve in this time. */
   private static final long MEASURE_MILLIS = 250;
 
+  private static final long UNMEASURED = Long.MAX_VALUE;
+
   private final Env env;
   private final PresenceBoard board;
   private final String name;
@@ -40,7 +42,7 @@ final class DiskSpace {
   private final Supplier<Trimming.@Nullable Hold> hold;
   private final Level reserve;
   private final Level halfReserve;
-  private long freeBytes = Long.MAX_VALUE;
+  private long freeBytes = UNMEASURED;
 
   /** Why the feed takes so much room, if that is so and this node's disk is tight. */
   private Trimming.@Nullable Hold blamed;
@@ -114,7 +116,7 @@ final class DiskSpace {
    * What may still be filled with feed that nobody needs. It leaves the disk well short of tight.
    */
   double spareBytes() {
-    return freeBytes - 3.0 * reserveBytes;
+    return freeBytes == UNMEASURED ? 0 : freeBytes - 3.0 * reserveBytes;
   }
 
   private void measure() {

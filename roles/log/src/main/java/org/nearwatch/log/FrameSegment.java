@@ -1,6 +1,7 @@
 package org.nearwatch.log;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.SyncFailedException;
 import java.util.ArrayList;
@@ -90,6 +91,8 @@ final class FrameSegment {
   private long length;
   private long end;
   private @Nullable DiskFile file;
+  private int uses;
+  private boolean hasUnsynced;
   private boolean closed;
   private boolean checked = true;
 
@@ -140,6 +143,7 @@ final class FrameSegment {
   synchronized void writeOut() throws RefusedException {
     try {
       for (byte[] frame = unwritten.peek(); frame != null && !closed; frame = unwritten.peek()) {
+        hasUnsynced = true;
         file().append(frame, 0, frame.length);
         unwrittenBytes.addAndGet(-unwritten.remove().length);
       }
@@ -149,22 +153,32 @@ final class FrameSegment {
   }
 
   byte[] read(long offset, int count) throws IOException {
-    if (writtenBytes() < offset + count) {
-      writeOut();
+    try (Use use = new Use()) {
+      if (use.open.size() < offset + count) {
+        writeOut();
+      }
+      byte[] data = new byte[count];
+      use.open.read(offset, data, 0, count);
+      return data;
     }
-    byte[] data = new byte[count];
-    file().read(offset, data, 0, count);
-    return data;
   }
 
   void sync() throws IOException {
     writeOut();
-    file().sync();
+    try (Use use = new Use()) {
+      long covered = use.open.size();
+      use.open.sync();
+      synchronized (this) {
+        hasUnsynced &= use.open.size() > covered;
+      }
+    }
   }
 
   /** Drops from the file whatever follows the frames that were loaded. */
   void cutFile() throws IOException {
-    file().truncate(length);
+    try (Use use = new Use()) {
+      use.open.truncate(length);
+    }
   }
 
   /** Once this returns, nothing more reaches the file. */
@@ -175,8 +189,10 @@ final class FrameSegment {
     }
   }
 
-  private synchronized long writtenBytes() {
-    return file == null ? 0 : file.size();
+  private long fileSize() throws IOException {
+    try (Use use = new Use()) {
+      return use.open.size();
+    }
   }
 
   private synchronized DiskFile file() throws IOException {
@@ -190,10 +206,35 @@ final class FrameSegment {
   }
 
   /**
+   * The file is open only while it is used, or has bytes to sync. A day of feed may have more files
+   * than a process can hold open.
+   */
+  private final class Use implements Closeable {
+    final DiskFile open;
+
+    Use() throws IOException {
+      synchronized (FrameSegment.this) {
+        open = file();
+        uses++;
+      }
+    }
+
+    @Override
+    public void close() throws IOException {
+      synchronized (FrameSegment.this) {
+        if (--uses == 0 && !hasUnsynced) {
+          file = null;
+          open.close();
+        }
+      }
+    }
+  }
+
+  /**
    * Takes a full segment on trust, if its file has that length. It must be checked before a read.
    */
   boolean assume(long start, long through, long bytes) throws IOException {
-    if (file().size() != bytes) {
+    if (fileSize() != bytes) {
       return false;
     }
     markedStarts.add(start);
@@ -205,7 +246,9 @@ final class FrameSegment {
 
   /** Passes on the first frame, if it is sound. */
   void readFirst(Frames frames) throws IOException {
-    parse(readFrame(file(), 0, length), frames);
+    try (Use use = new Use()) {
+      parse(readFrame(use.open, 0, length), frames);
+    }
   }
 
   boolean isChecked() {
@@ -217,8 +260,9 @@ final class FrameSegment {
     long wanted = length;
     return () -> {
       FrameSegment twin = new FrameSegment(disk, name);
-      twin.file = file();
-      twin.load(wanted, (_, _, _) -> {});
+      try (Use use = new Use()) {
+        twin.load(use.open, wanted, (_, _, _) -> {});
+      }
       if (twin.length < wanted) {
         throw new DamagedException(name, twin.length);
       }
@@ -238,7 +282,12 @@ final class FrameSegment {
    * is damaged or cannot be read.
    */
   void load(long wanted, Frames frames) throws IOException {
-    DiskFile open = file();
+    try (Use use = new Use()) {
+      load(use.open, wanted, frames);
+    }
+  }
+
+  private void load(DiskFile open, long wanted, Frames frames) {
     Frames noted =
         (start, through, payload) -> {
           note(start, through, HEADER_BYTES + payload.remaining());
@@ -257,7 +306,7 @@ final class FrameSegment {
    */
   @Nullable Hole findHole(LogCheckpoint.Listed listed, long through) throws IOException {
     long after = length == 0 ? listed.start() : end;
-    if (file().size() < listed.length() || after >= through) {
+    if (fileSize() < listed.length() || after >= through) {
       return null;
     }
     long next = FrameSearch.offsetOf(disk, name, length + 1, at -> at > after && at < through);

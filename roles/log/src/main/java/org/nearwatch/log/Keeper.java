@@ -65,6 +65,9 @@ final class Keeper {
 
     boolean isShortOfRoom();
 
+    /** See {@link DiskSpace#spareBytes}. */
+    double spareBytes();
+
     /** Whether the ledger keeps up with the log. */
     boolean isReady();
   }
@@ -87,9 +90,6 @@ final class Keeper {
 
   /** It has offered those through this one, and would have to start over to do so again. */
   private long takenIndex = -1;
-
-  /** Where the ticks ended in the ledger that is being replaced, if that could be opened. */
-  private long ownEnd = Long.MAX_VALUE;
 
   private boolean goneBack;
   private boolean toldWhatIsNeeded;
@@ -114,7 +114,7 @@ final class Keeper {
   Keeper(Env env, Settings settings, List<Address> peers, Owner owner) {
     this.env = env;
     this.settings = settings;
-    mender = new LedgerMender(env, settings, peers, owner::unneededPosition);
+    mender = new LedgerMender(env, settings, peers, owner);
     this.owner = owner;
     isSole = peers.isEmpty();
     env.loop().execute(this::step);
@@ -390,14 +390,12 @@ final class Keeper {
   private void copy() {
     busy = true;
     if (ledger != null) {
-      ownEnd = ledger.ticks().segments().isEmpty() ? -1 : ledger.ticks().end();
-      ledger.ticks().holes().forEach(hole -> mender.suspect(hole.name()));
+      mender.replaces(ledger);
     }
     closeLedger();
     mender.tryOnce(
         wantedIndex(),
         neededIndex,
-        ownEnd,
         durable.index() < takenIndex,
         opened -> {
           busy = false;

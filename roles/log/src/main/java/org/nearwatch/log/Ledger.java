@@ -425,6 +425,11 @@ final class Ledger {
     if (state.plan().hasStore()) {
       dropped.addAll(ticks.trim(Math.min(unneededPosition, ages.oldForErasure()), 0));
     }
+    // Alerts or a holder may keep far more than the retention. Rounding lets the nodes agree.
+    ticks.setSegmentBytes(
+        segmentBytes(
+            Math.max(
+                settings.get(Setting.RETENTION_BYTES), Long.highestOneBit(ticks.bytes() / 4))));
     List<FrameSegment> grown =
         Stream.concat(
                 ticks.segments().stream().filter(each -> each.end() > synced.position()),

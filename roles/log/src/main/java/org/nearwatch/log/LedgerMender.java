@@ -7,7 +7,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
@@ -32,10 +31,13 @@ final class LedgerMender {
   private final Settings settings;
   private final List<Address> peers;
 
-  private final ToLongFunction<FeedState> unneeded;
+  private final Keeper.Owner owner;
 
   /** The files in which damage has been seen. The disk's other old ticks are taken on trust. */
   private final Set<String> suspects = new HashSet<>();
+
+  /** Where the disk's own ticks end, or -1. */
+  private long ownEnd = -1;
 
   private boolean ownFlawed;
   private @Nullable String obstacle;
@@ -44,10 +46,8 @@ final class LedgerMender {
   private int refusalsInARow;
   private long damages;
 
-  /** {@code unneeded} gives the position at and before which no holder needs a state's feed. */
-  LedgerMender(
-      Env env, Settings settings, List<Address> peers, ToLongFunction<FeedState> unneeded) {
-    this.unneeded = unneeded;
+  LedgerMender(Env env, Settings settings, List<Address> peers, Keeper.Owner owner) {
+    this.owner = owner;
     this.env = env;
     this.settings = settings;
     this.peers = peers;
@@ -56,11 +56,18 @@ final class LedgerMender {
   /** A ledger is open. */
   void startOver() {
     suspects.clear();
+    ownEnd = -1;
     ownFlawed = false;
     obstacle = null;
     fetches = 0;
     fetchesSinceOwn = 0;
     refusalsInARow = 0;
+  }
+
+  /** Hears of the ledger that is to be replaced. */
+  void replaces(Ledger old) {
+    old.ticks().holes().forEach(hole -> suspect(hole.name()));
+    ownEnd = old.ticks().segments().isEmpty() ? -1 : old.ticks().end();
   }
 
   void suspect(String name) {
@@ -96,17 +103,12 @@ final class LedgerMender {
   }
 
   /**
-   * @param ownEnd where the disk's ticks end; -1 if it has none, and the greatest long if unknown
    * @param ownGoesBack the disk's checkpoint is from before entries that were taken. The consensus
    *     can start over only while all nodes are up, so it is used only once each has refused.
    * @param done gets null on failure
    */
   void tryOnce(
-      long wantedIndex,
-      long neededIndex,
-      long ownEnd,
-      boolean ownGoesBack,
-      Consumer<@Nullable Ledger> done) {
+      long wantedIndex, long neededIndex, boolean ownGoesBack, Consumer<@Nullable Ledger> done) {
     Outcome outcome = new Outcome(done);
     if (peers.isEmpty()
         || (ownFlawed
@@ -130,7 +132,7 @@ final class LedgerMender {
     var wish =
         new FeedFetch.Wish(
             wantedIndex, neededIndex, fetches++ >= peers.size(), /* asWitness= */ true);
-    fetch(sources, wish, ownEnd, outcome);
+    fetch(sources, wish, outcome);
   }
 
   /** What the disk's checkpoint lists, if it can be read. Blocks. */
@@ -144,27 +146,34 @@ final class LedgerMender {
 
   /**
    * Leaves out the ticks that are kept only for readers of alerts, which the {@link Backfill} can
-   * fetch while the node takes part. Not if they would join some that are here.
+   * fetch while the node takes part. Those that would join the disk's own stay, if they fit.
    */
-  private LogCheckpoint withoutOldTicks(LogCheckpoint described, long ownEnd) {
+  private LogCheckpoint withoutOldTicks(LogCheckpoint described, double spareBytes) {
     List<Listed> ticks = described.filesOf(LogCheckpoint.TICKS);
     FeedState state = described.readState(settings, 0);
-    if (ticks.isEmpty() || ownEnd >= ticks.getFirst().start() || !state.plan().hasStore()) {
+    if (ticks.isEmpty() || !state.plan().hasStore()) {
       return described;
     }
-    long needed = unneeded.applyAsLong(state);
+    long needed = owner.unneededPosition(state);
     int first = ticks.size() - 1;
     long bytes = ticks.getLast().length();
     while (first > 0
         && (ticks.get(first).start() > needed || bytes < settings.get(Setting.RETENTION_BYTES))) {
       bytes += ticks.get(--first).length();
     }
+    int joint = (int) ticks.stream().filter(file -> file.start() <= ownEnd).count() - 1;
+    if (joint >= 0
+        && joint < first
+        && ticks.subList(joint, first).stream().mapToLong(Listed::length).sum() <= spareBytes) {
+      first = joint;
+    }
     List<Listed> files = new ArrayList<>(described.files());
     files.removeAll(Set.copyOf(ticks.subList(0, first)));
     return new LogCheckpoint(described.version(), files, described.state());
   }
 
-  private void fetch(List<Address> sources, FeedFetch.Wish wish, long ownEnd, Outcome outcome) {
+  private void fetch(List<Address> sources, FeedFetch.Wish wish, Outcome outcome) {
+    double spareBytes = owner.spareBytes();
     FetchLink link = new FetchLink(env, sources.getFirst());
     long reserve = Math.min(settings.get(Setting.DISK_RESERVE_BYTES), Long.MAX_VALUE / 2);
     var _ =
@@ -172,7 +181,7 @@ final class LedgerMender {
             env,
             link,
             wish,
-            described -> withoutOldTicks(described, ownEnd),
+            described -> withoutOldTicks(described, spareBytes),
             (described, lacking) -> {
               if (env.disk().freeBytes() < lacking + reserve) {
                 FormerSegments.dropReplaced(env.disk(), described);

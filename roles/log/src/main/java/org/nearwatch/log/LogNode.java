@@ -440,7 +440,12 @@ public final class LogNode implements Node {
 
     @Override
     public long unneededPosition(FeedState copied) {
-      return trimming.hold(copied.plan(), 0, copied.position(), /* hasRoom= */ true).position();
+      return trimming.hold(copied.plan(), 0, copied.position(), !space.isTightHere()).position();
+    }
+
+    @Override
+    public double spareBytes() {
+      return space.spareBytes();
     }
 
     @Override

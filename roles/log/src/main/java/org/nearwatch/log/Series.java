@@ -15,7 +15,7 @@ import org.nearwatch.core.io.Disk;
 final class Series {
   private final Disk disk;
   private final String prefix;
-  private final long segmentBytes;
+  private long segmentBytes;
   private final List<FrameSegment> segments = new ArrayList<>();
 
   /** So many of the first have all their frames in their files, and get no more. */
@@ -71,6 +71,10 @@ final class Series {
   void prepend(FrameSegment older) {
     segments.addFirst(older);
     written++;
+  }
+
+  void setSegmentBytes(long bytes) {
+    segmentBytes = bytes;
   }
 
   /** The length at which a segment is closed. */

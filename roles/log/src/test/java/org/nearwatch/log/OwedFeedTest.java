@@ -175,11 +175,7 @@ class OwedFeedTest {
     long end = write(100);
     machine(first).kill();
     machine(first).replaceDisk(new SimDisk());
-    // As at the gate, where it hears the holders.
-    List.of(leader, second).forEach(other -> world.network().cut(first.address(), other.address()));
-    log.start(first);
-    world.runFor(2000);
-    world.network().heal();
+    startAndHearTheHolders(first);
     log.awaitReady();
     assertThat(log.node(first).oldestPosition()).isGreaterThan(end / 2);
     world.await("the others' reports", 2000, () -> troubles(first).contains("still fetching"));
@@ -241,12 +237,49 @@ class OwedFeedTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {20, 300})
+  void aNodeWithASmallerDiskComesBackWithWhatFits(int missed) {
+    disk(first).setCapacityBytes(3 * RESERVE_BYTES + 400_000);
+    write(500);
+    assertThat(log.node(first).oldestPosition()).isPositive();
+    machine(first).kill();
+    long end = write(missed);
+
+    startAndHearTheHolders(first);
+    world.await("a copy", 10_000, () -> log.figure(first, "feed_copies_total") == 1);
+    assertThat(disk(first).freeBytes()).isGreaterThan(5 * RESERVE_BYTES / 2);
+    log.awaitReady();
+    world.await("health", 60_000, () -> troubles(first).equals("[]"));
+
+    assertThat(log.node(first).position()).isEqualTo(end);
+  }
+
+  @Test
+  void aLongFeedHasFewFilesHoweverSmallTheRetentionAndHardlyAnyAreOpen() {
+    write(500);
+    assertThat(disk(first).list().stream().filter(OwedFeedTest::isTicks)).hasSizeLessThan(200);
+    assertThat(disk(first).openFiles()).isLessThan(5);
+
+    restart(first);
+    assertHasAll(first, write(1));
+    assertThat(disk(first).openFiles()).isLessThan(5);
+  }
+
   private static boolean isTicks(String name) {
     return name.startsWith(LogCheckpoint.TICKS);
   }
 
   private void shorten(NodeSpec node) {
     disk(node).setCapacityBytes(5 * RESERVE_BYTES / 2);
+  }
+
+  /** As at the gate, before it may fetch. */
+  private void startAndHearTheHolders(NodeSpec node) {
+    List.of(leader, second).forEach(other -> world.network().cut(node.address(), other.address()));
+    log.start(node);
+    world.runFor(2000);
+    world.network().heal();
   }
 
   private void restart(NodeSpec node) {

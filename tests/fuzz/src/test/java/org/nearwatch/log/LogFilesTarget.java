@@ -178,6 +178,11 @@ public final class LogFilesTarget implements Target {
     }
 
     @Override
+    public double spareBytes() {
+      return 0;
+    }
+
+    @Override
     public TickAges.Now now() {
       return new TickAges.Now(0, 0, 0);
     }

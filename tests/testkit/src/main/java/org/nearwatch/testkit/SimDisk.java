@@ -121,6 +121,11 @@ public final class SimDisk implements Disk {
     return readBytes;
   }
 
+  /** How many files have not been closed since they were last opened. */
+  public long openFiles() {
+    return files.values().stream().filter(file -> file.isOpen).count();
+  }
+
   public long usedBytes() {
     return files.values().stream().distinct().mapToLong(MemoryFile::size).sum();
   }
@@ -182,7 +187,9 @@ public final class SimDisk implements Disk {
 
   @Override
   public MemoryFile open(String name) {
-    return files.computeIfAbsent(name, _ -> new MemoryFile());
+    MemoryFile file = files.computeIfAbsent(name, _ -> new MemoryFile());
+    file.isOpen = true;
+    return file;
   }
 
   @Override
@@ -233,6 +240,7 @@ public final class SimDisk implements Disk {
     private int size;
     private int syncedSize;
     private int unreadableAt = -1;
+    private boolean isOpen;
 
     private MemoryFile fillFrom(MemoryFile other) {
       data = Arrays.copyOf(other.data, other.size);
@@ -308,6 +316,8 @@ public final class SimDisk implements Disk {
     }
 
     @Override
-    public void close() {}
+    public void close() {
+      isOpen = false;
+    }
   }
 }
