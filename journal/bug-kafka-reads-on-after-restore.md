@@ -18,6 +18,6 @@ It checks before claiming, since a new claim hides a missing one, and after, sin
 
 **Cost.** One more call for each partition that is claimed, and two for each task every 10 s. A restore that lost nothing also stops the task, since a leap erases what would prove that.
 
-**Left.** If all log nodes go back to old disks there is no leap. The task notices only while the feed is shorter than its mark, or if its claim was lost too.
+**Left.** If all log nodes go back to old disks there is no leap. The task notices only while the feed is shorter than its mark, or if its claim was lost too. [A witness](bug-kafka-reads-on-after-old-disks.md) has since closed that.
 
 **Tests.** `aTaskFailsUntilItIsRewoundOnceItsWritesMayBeLost` and the two after it, in `NearwatchSinkTaskTest`.

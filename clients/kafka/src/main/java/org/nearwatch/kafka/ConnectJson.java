@@ -41,19 +41,19 @@ final class ConnectJson {
 
   private ConnectJson() {}
 
-  /** Bytes and texts are JSON. */
-  static JsonNode of(Object value) {
-    return unwrapped(
+  /** JSON, and whether a schema has told its decimals from its texts. */
+  record Read(JsonNode json, boolean hasSchema) {}
+
+  /** Bytes and texts are JSON, which may bring its schema along. */
+  static Read of(Object value) {
+    JsonNode json =
         value instanceof byte[] bytes
             ? parsed(decoded(bytes))
-            : value instanceof String json ? parsed(json) : tree(value));
-  }
-
-  /** Connect's JSON may bring its schema along. */
-  private static JsonNode unwrapped(JsonNode json) {
+            : value instanceof String text ? parsed(text) : tree(value);
     return json.size() == 2 && json.has("schema") && json.has("payload")
-        ? typed("", json.get("schema"), json.get("payload"))
-        : json;
+        ? new Read(
+            typed("", json.get("schema"), json.get("payload")), json.get("schema").isObject())
+        : new Read(json, value instanceof Struct);
   }
 
   private static JsonNode typed(String field, JsonNode schema, JsonNode value) {
@@ -109,6 +109,8 @@ final class ConnectJson {
         return decimal(value, scale);
       } else if (type.equals(DEBEZIUM + "data.VariableScaleDecimal") && value.isObject()) {
         return decimal(value.path("value"), value.path("scale"));
+      } else if (type.equals(DEBEZIUM + "data.Json") && value.isTextual()) {
+        return RowFields.isUnsent(value) ? value : Json.parse(value.asText(), Json::tree);
       } else if (!value.isIntegralNumber()) {
         return value;
       }

@@ -21,15 +21,22 @@ final class FailedPoll {
   private final Set<SinkRecord> revoked = Collections.newSetFromMap(new IdentityHashMap<>());
   private final Set<TopicPartition> overstated = new HashSet<>();
 
-  /** The records that are still the task's to write. */
-  List<SinkRecord> begin(Collection<SinkRecord> records) {
+  /**
+   * The records that are still the task's to write.
+   *
+   * @param rewound partitions that will be read again, so that only what is owed of them counts
+   */
+  List<SinkRecord> begin(Collection<SinkRecord> records, Set<TopicPartition> rewound) {
     List<SinkRecord> owed = unwritten.stream().filter(record -> !revoked.contains(record)).toList();
     List<SinkRecord> kept = records.stream().filter(revoked::contains).toList();
     revoked.clear();
     revoked.addAll(kept);
     Set<SinkRecord> seen = Collections.newSetFromMap(new IdentityHashMap<>());
     unwritten =
-        Stream.concat(owed.stream(), records.stream())
+        Stream.concat(
+                owed.stream(),
+                records.stream()
+                    .filter(record -> !rewound.contains(PartitionOwnership.partitionOf(record))))
             .filter(record -> !revoked.contains(record) && seen.add(record))
             .toList();
     return unwritten;

@@ -57,11 +57,22 @@ final class HeldPoll {
     for (SinkRecord record : poll) {
       TopicPartition partition = partitionOf(record);
       if (record.originalKafkaOffset() < next.getOrDefault(partition, 0L)) {
-        // The topic was made anew or cut short, so its offsets now mean other records.
-        next.remove(partition);
-        early.keySet().removeIf(id -> id.partition().equals(partition));
+        // The topic was made anew or cut short.
+        forgetOffsets(partition);
       }
     }
+  }
+
+  /** They now mean other records. */
+  private void forgetOffsets(TopicPartition partition) {
+    next.remove(partition);
+    early.keySet().removeIf(id -> id.partition().equals(partition));
+  }
+
+  /** After a poll. All of a partition that was made anew counts as passed over. */
+  void restart(TopicPartition partition) {
+    forgetOffsets(partition);
+    passed.put(partition, 0L);
   }
 
   /** For each poll that Connect will not repeat. */

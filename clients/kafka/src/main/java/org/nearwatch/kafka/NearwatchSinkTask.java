@@ -50,6 +50,7 @@ public final class NearwatchSinkTask extends SinkTask {
   private final FailedPoll poll = new FailedPoll();
   private final HeldPoll held = new HeldPoll(this::idOf);
   private @Nullable PartitionCounts counts;
+  private @Nullable DeletedRecords deleted;
   private long refusedNanos;
   private @Nullable PartitionOwnership ownership;
   private final List<Future<Void>> deadLetters = new ArrayList<>();
@@ -79,12 +80,13 @@ public final class NearwatchSinkTask extends SinkTask {
     fields = settings.postFields();
     client = settings.connect(patience);
     ownership = PartitionOwnership.of(context);
+    deleted = ownership.deletedRecords();
     var sources = new TopicSources(client, settings.sourcePrefix());
     counts =
         settings.getBoolean(SinkSettings.CHECKS_PARTITIONS)
             ? ownership.counts(sources, settings.declaredCounts())
             : null;
-    history = new WrittenHistory(sources, ownership, betweenLooks);
+    history = new WrittenHistory(sources, ownership, betweenLooks, context::requestCommit);
     claims = new PartitionClaims(sources, ownership, counts, history);
   }
 
@@ -98,6 +100,7 @@ public final class NearwatchSinkTask extends SinkTask {
     requireNonNull(claims).drop(partitions);
     poll.revoke(partitions);
     held.revoke(partitions);
+    requireNonNull(deleted).revoke(partitions);
     requireNonNull(ownership).revoke(partitions);
   }
 
@@ -109,7 +112,9 @@ public final class NearwatchSinkTask extends SinkTask {
   public Map<TopicPartition, OffsetAndMetadata> preCommit(
       Map<TopicPartition, OffsetAndMetadata> offsets) {
     Map<TopicPartition, Long> written = new HashMap<>();
-    offsets.forEach((partition, offset) -> written.put(partition, offset.offset()));
+    offsets.forEach(
+        (partition, offset) ->
+            written.put(partition, requireNonNull(deleted).pastGap(partition, offset.offset())));
     held.unwritten(List.of()).forEach(written::replace);
     written.keySet().retainAll(requireNonNull(ownership).partitions());
     written.keySet().removeIf(poll::overstates);
@@ -123,13 +128,22 @@ public final class NearwatchSinkTask extends SinkTask {
 
   @Override
   public void put(Collection<SinkRecord> given) {
-    List<SinkRecord> records = poll.begin(given);
+    Map<TopicPartition, String> madeAnew;
+    try {
+      madeAnew = requireNonNull(ownership).madeAnew();
+    } catch (RetriableException e) {
+      pollSoon();
+      throw e;
+    }
+    List<SinkRecord> records = poll.begin(given, madeAnew.keySet());
     held.begin(records);
     try {
+      requireNonNull(deleted).check(records);
       if (counts != null) {
         counts.check(records);
       }
-      if (held.isHolding()) {
+      boolean wasHolding = held.isHolding();
+      if (wasHolding) {
         readOn(records);
       } else {
         if (!findsRoom(records, records)) {
@@ -137,7 +151,7 @@ public final class NearwatchSinkTask extends SinkTask {
         }
         held.end(records);
       }
-      requireNonNull(history).checkIfDue();
+      requireNonNull(history).checkIfDue(/* hasWritten= */ !records.isEmpty() || wasHolding);
     } catch (RetriableException e) {
       pollSoon();
       throw e;
@@ -146,9 +160,28 @@ public final class NearwatchSinkTask extends SinkTask {
       throw new ConnectException(e);
     }
     poll.written();
-    if (held.isHolding()) {
+    madeAnew.forEach(this::readFromStart);
+    if (held.isHolding() || history.isWitnessOwed()) {
       pollSoon();
     }
+  }
+
+  private void readFromStart(TopicPartition partition, String topicId) {
+    LOG.warn("The topic of {} was made anew, and is read from its start", partition);
+    requireNonNull(ownership).setTopicId(partition, topicId);
+    held.restart(partition);
+    if (counts != null) {
+      counts.forget(partition);
+    }
+    if (!held.isHolding()) {
+      rewind(Map.of(partition, 0L));
+    }
+    context.requestCommit();
+  }
+
+  private void rewind(Map<TopicPartition, Long> offsets) {
+    requireNonNull(deleted).rewind(offsets);
+    context.offset(offsets);
   }
 
   private String idOf(SinkRecord record) {
@@ -178,7 +211,7 @@ public final class NearwatchSinkTask extends SinkTask {
     held.passOver(records);
     held.end(records);
     if (isWritten) {
-      context.offset(held.release());
+      rewind(held.release());
     }
   }
 

@@ -12,7 +12,6 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.WakeupException;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.RetriableException;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -81,12 +80,13 @@ final class PartitionCounts {
     } catch (ConnectException e) {
       throw e;
     } catch (KafkaException e) {
-      if (e instanceof WakeupException) {
-        // It was meant for Connect's own loop.
-        consumer.wakeup();
-      }
-      throw new RetriableException("Kafka has not described " + ownership.partitions(), e);
+      throw ownership.undescribed(e);
     }
+  }
+
+  /** Its topic was made anew. */
+  void forget(TopicPartition partition) {
+    counted.remove(partition);
   }
 
   private boolean isCounted(SinkRecord record) {

@@ -1,5 +1,7 @@
 package org.nearwatch.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import java.lang.reflect.Field;
 import java.time.Duration;
 import java.time.Instant;
@@ -29,7 +31,8 @@ import org.nearwatch.kafka.WrittenHistory.Mark;
 /**
  * Commits a task's offsets, and so learns whether it still owns its partitions. With each goes the
  * connector's {@linkplain PartitionClaims tenure}, its {@linkplain WrittenHistory mark}, and the
- * topic's {@linkplain PartitionCounts count of partitions}. Confined to the task's thread.
+ * topic's {@linkplain PartitionCounts count of partitions} and {@linkplain TopicIds id}. Confined
+ * to the task's thread.
  */
 final class PartitionOwnership {
   private static final Duration WAIT = Duration.ofSeconds(15);
@@ -37,6 +40,7 @@ final class PartitionOwnership {
   private static final String NEWCOMER = "nearwatch began ";
   private static final String COUNT = ", partitions ";
   private static final Pattern COUNTED_NOTE = Pattern.compile("(.*)" + COUNT + "(\\d{1,9})");
+  private static final String TOPIC = ", topic ";
   private static final String MARK = ", seen ";
   private static final Pattern MARKED_NOTE =
       Pattern.compile("(.*)" + MARK + "(\\d{1,18}) ([\\w:-]+)@(\\d{1,18})");
@@ -46,6 +50,7 @@ final class PartitionOwnership {
   record Newcomer(Instant began, String key) {}
 
   private final Consumer<?, ?> consumer;
+  private final TopicIds presentIds;
 
   /** The metadata of each partition's commits. */
   private final Map<TopicPartition, String> notes = new HashMap<>();
@@ -53,11 +58,17 @@ final class PartitionOwnership {
   private final Map<TopicPartition, Integer> firstCounts = new HashMap<>();
   private final Map<TopicPartition, Mark> marks = new HashMap<>();
 
+  private final Map<TopicPartition, Long> resumedAt = new HashMap<>();
+
+  /** The id of the topic to which each partition's offset belongs. */
+  private final Map<TopicPartition, String> topicIds = new HashMap<>();
+
   /** Null once the task has had a tenure. It is new to a partition from then on as it meets it. */
   private @Nullable Instant started = Instant.now();
 
   private PartitionOwnership(Consumer<?, ?> consumer) {
     this.consumer = consumer;
+    presentIds = TopicIds.of(consumer);
   }
 
   /** Connect's API tells a task neither its generation nor whether a commit has succeeded. */
@@ -81,6 +92,15 @@ final class PartitionOwnership {
 
   PartitionCounts counts(TopicSources sources, DeclaredCounts declared) {
     return new PartitionCounts(consumer, this, sources, declared);
+  }
+
+  DeletedRecords deletedRecords() {
+    return new DeletedRecords(consumer, this);
+  }
+
+  /** The offset that came with a partition's note. There is none if it was set by hand. */
+  Optional<Long> resumedAt(TopicPartition partition) {
+    return Optional.ofNullable(resumedAt.get(partition));
   }
 
   /** As far as the task has heard. */
@@ -108,7 +128,8 @@ final class PartitionOwnership {
         String note =
             notes.get(each)
                 + mark(each).map(PartitionOwnership::noteOf).orElse("")
-                + (firstCounts.containsKey(each) ? COUNT + firstCounts.get(each) : "");
+                + (firstCounts.containsKey(each) ? COUNT + firstCounts.get(each) : "")
+                + (topicIds.containsKey(each) ? TOPIC + topicIds.get(each) : "");
         offsets.put(each, new OffsetAndMetadata(offsetOf.applyAsLong(each), note));
       }
       consumer.commitSync(offsets, WAIT);
@@ -133,10 +154,18 @@ final class PartitionOwnership {
     Map<TopicPartition, OffsetAndMetadata> last =
         asked.isEmpty() ? Map.of() : consumer.committed(asked, WAIT);
     for (TopicPartition each : unread) {
-      String note = noteOf(last.get(each));
+      String[] whole = partsOf(last.get(each));
+      String note = whole[0];
+      if (!note.isEmpty()) {
+        resumedAt.put(each, requireNonNull(last.get(each)).offset());
+      }
+      if (whole.length > 1) {
+        topicIds.put(each, whole[1]);
+      }
       Matcher own = COUNTED_NOTE.matcher(note);
       // A partition that was added has no note, and its task may have no other partition.
-      Matcher counted = own.matches() ? own : COUNTED_NOTE.matcher(noteOf(last.get(firstOf(each))));
+      Matcher counted =
+          own.matches() ? own : COUNTED_NOTE.matcher(partsOf(last.get(firstOf(each)))[0]);
       if (counted.matches()) {
         firstCounts.put(each, Integer.valueOf(counted.group(2)));
       }
@@ -156,8 +185,43 @@ final class PartitionOwnership {
     return new TopicPartition(partition.topic(), 0);
   }
 
-  private static String noteOf(@Nullable OffsetAndMetadata commit) {
-    return commit == null ? "" : commit.metadata();
+  /** A commit's note, and any topic's id after it. */
+  private static String[] partsOf(@Nullable OffsetAndMetadata commit) {
+    return (commit == null ? "" : commit.metadata()).split(TOPIC, 2);
+  }
+
+  /**
+   * The partitions whose offsets are those of an earlier topic, with the present topic's id. Their
+   * commits say so until {@link #setTopicId}, so whoever has them next goes back too.
+   */
+  Map<TopicPartition, String> madeAnew() {
+    try {
+      readNotes(partitions());
+    } catch (KafkaException e) {
+      throw undescribed(e);
+    }
+    Map<TopicPartition, String> changed = new HashMap<>();
+    for (TopicPartition each : partitions()) {
+      presentIds
+          .idOf(each.topic())
+          .filter(id -> !id.equals(topicIds.computeIfAbsent(each, unused -> id)))
+          .ifPresent(id -> changed.put(each, id));
+    }
+    return changed;
+  }
+
+  /** For the next commits. */
+  void setTopicId(TopicPartition partition, String id) {
+    topicIds.put(partition, id);
+  }
+
+  /** What to throw when a question to Kafka has failed. */
+  RetriableException undescribed(KafkaException failure) {
+    if (failure instanceof WakeupException) {
+      // It was meant for Connect's own loop.
+      consumer.wakeup();
+    }
+    return new RetriableException("Kafka has not described " + partitions(), failure);
   }
 
   private static String noteOf(Mark mark) {
@@ -225,5 +289,7 @@ final class PartitionOwnership {
     partitions.forEach(notes::remove);
     partitions.forEach(firstCounts::remove);
     partitions.forEach(marks::remove);
+    partitions.forEach(resumedAt::remove);
+    partitions.forEach(topicIds::remove);
   }
 }

@@ -1,20 +1,20 @@
 package org.nearwatch.kafka;
 
+import static org.nearwatch.kafka.RowFields.find;
+import static org.nearwatch.kafka.RowFields.isAbsent;
+import static org.nearwatch.kafka.RowFields.sent;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.DecimalNode;
-import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
-import java.time.ZoneOffset;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.errors.DataException;
 import org.jspecify.annotations.Nullable;
@@ -35,43 +35,39 @@ final class PostMapping {
   /** How to take a key whose text is JSON. */
   enum KeyForm {
     TEXT,
-    JSON
+    JSON,
+    /** The same, and no text in it is a decimal in Base64. */
+    JSON_TEXT
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(PostMapping.class);
 
   private static final List<String> AS_THEY_ARE = List.of("keywords", "attributes", "data");
 
-  /** Debezium's, which means nothing else. */
-  private static final String SURE_MARK = "__deleted";
-
-  /**
-   * A site's own columns may mean something else, so they withdraw only if a setting names them.
-   */
-  private static final List<String> LIKELY_MARKS =
-      List.of("_deleted", "deleted", "is_deleted", "deleted_at");
+  private static final String AS_TEXT = ":text";
 
   /** Of binary that was read as text. Each bad byte becomes U+FFFD, so such keys collide. */
   private static final Pattern BINARY = Pattern.compile("[\\x00\\x{FFFD}]");
 
-  /** Debezium's word for a long value that did not change, as text or in Base64. */
-  private static final Pattern UNSENT =
-      Pattern.compile("__debezium_unavailable_value|X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1");
-
-  /** An object with names, or a quoted text. A GUID in braces is neither. */
-  private static final Pattern JSON_KEY = Pattern.compile("(?s)\\s*+(?:\\{\\s*+\".*}|\".*\")\\s*+");
+  /** An object with names, a list, or a quoted text. A GUID in braces is none. */
+  private static final Pattern JSON_KEY =
+      Pattern.compile("(?s)\\s*+(?:\\{\\s*+\".*}|\\[\\s*+[\"{].*]|\".*\")\\s*+");
 
   /** No id has more. A greater exponent could fill the heap. */
   private static final int MOST_KEY_DIGITS = 128;
 
-  private static final Pattern TIME_OF = Pattern.compile("(?i:.*_(?:at|on))|.*[a-z](?:At|On)");
   private static final Pattern IMPORTERS_OPTION = Pattern.compile("--(zone|dates|decimal) ");
 
   private final List<String> text;
   private final List<String> attributes;
   private final List<String> data;
-  private final List<String> deleted;
-  private final List<String> doubted;
+
+  /** As they were listed, so those that have a type are not found by their names. */
+  private final List<String> listedAttributes;
+
+  private final List<String> listedData;
+  private final DeletionMarks deletion;
+  private final Base64Decimals decimals = new Base64Decimals();
   private final @Nullable KeyForm keys;
   private final Notation notation;
   private final AttributeColumns columns;
@@ -85,9 +81,10 @@ final class PostMapping {
       @Nullable KeyForm keys,
       Notation notation) {
     this.text = text;
-    this.data = data;
-    this.deleted = Stream.concat(Stream.of(SURE_MARK), deleted.stream()).toList();
-    doubted = deleted.isEmpty() ? LIKELY_MARKS : List.of();
+    listedAttributes = attributes;
+    listedData = data;
+    this.data = data.stream().map(name -> name.replaceFirst(AS_TEXT + "s?$", "")).toList();
+    deletion = new DeletionMarks(deleted);
     this.keys = keys;
     this.notation = notation;
     columns =
@@ -106,16 +103,22 @@ final class PostMapping {
         key instanceof byte[] bytes
             ? TextNode.valueOf(ConnectJson.decoded(bytes))
             : ConnectJson.tree(key);
+    var read = new ConnectJson.Read(id, key instanceof Struct);
     if (key instanceof Struct row
         && id.size() == 1
         && row.getWithoutDefault(row.schema().fields().get(0).name()) instanceof Number count) {
       // An id keeps its digits, even if its schema says that they count days.
       id = ConnectJson.tree(count);
     } else if (id.isTextual() && keys != KeyForm.TEXT) {
-      id = keyIn(id.asText());
+      read = keyIn(id.asText());
+      id = read.json();
     }
+    id = ChangeEnvelope.withoutTable(id);
     if (id.isObject() && id.size() == 1) {
       id = id.iterator().next();
+      if (keys == KeyForm.JSON && !read.hasSchema()) {
+        decimals.refuse("the key", id, "set values.ids=json_text");
+      }
     }
     if (id.isBigDecimal()
         && Math.abs((long) id.decimalValue().scale()) <= MOST_KEY_DIGITS
@@ -132,14 +135,14 @@ final class PostMapping {
     return id.asText();
   }
 
-  private JsonNode keyIn(String text) {
+  private ConnectJson.Read keyIn(String text) {
     if (text.startsWith("Struct{")) {
       throw new DataException(
           "the key is a row that was printed, got "
               + text
               + "; have its source write one field, or JSON");
     } else if (!JSON_KEY.matcher(text).matches()) {
-      return TextNode.valueOf(text);
+      return new ConnectJson.Read(TextNode.valueOf(text), /* hasSchema= */ false);
     } else if (keys == null) {
       throw new DataException(
           "the key is JSON, got "
@@ -153,40 +156,51 @@ final class PostMapping {
   /** False for a value that cannot be read. */
   boolean withdraws(@Nullable Object value) {
     try {
-      return rowOf(value).isEmpty();
+      return value == null || rowOf(ConnectJson.of(value).json()).isEmpty();
     } catch (DataException | IllegalArgumentException e) {
       return false;
     }
   }
 
   /** None for a tombstone, or a row that was deleted. */
-  Optional<ObjectNode> postOf(@Nullable Object value) {
+  Optional<ObjectNode> postOf(String id, @Nullable Object value) {
+    if (value == null) {
+      return Optional.empty();
+    }
     try {
-      return rowOf(value).map(this::postOfRow);
+      ConnectJson.Read read = ConnectJson.of(value);
+      JsonNode row = rowOf(read.json()).orElse(null);
+      if (row == null) {
+        return Optional.empty();
+      }
+      ObjectNode post = postOfRow(row);
+      boolean isEnvelope = ChangeEnvelope.isEnvelope(read.json());
+      if (isEnvelope) {
+        ChangeEnvelope.refuseChangeOfId(id, read.json(), row);
+      }
+      boolean isOfDatabase = isEnvelope || keys == KeyForm.JSON || keys == KeyForm.JSON_TEXT;
+      if (isOfDatabase && !read.hasSchema()) {
+        refuseDecimals(row, attributes, listedAttributes);
+        refuseDecimals(row, data, listedData);
+      }
+      return Optional.of(post);
     } catch (IllegalArgumentException e) {
       throw new DataException(
           IMPORTERS_OPTION.matcher(String.valueOf(e.getMessage())).replaceAll("values.$1="));
     }
   }
 
-  private Optional<JsonNode> rowOf(@Nullable Object value) {
-    if (value == null) {
-      return Optional.empty();
-    }
-    return ChangeEnvelope.rowOf(ConnectJson.of(value))
-        .filter(row -> deleted.stream().noneMatch(name -> isSet(name, find(row, name))));
+  private Optional<JsonNode> rowOf(JsonNode value) {
+    return ChangeEnvelope.rowOf(value).filter(row -> !deletion.areSetIn(row));
   }
 
-  /** A flag, or the time of the deletion. Its zone does not matter. */
-  private static boolean isSet(String name, JsonNode mark) {
-    if (isAbsent(mark)) {
-      return false;
-    } else if (!TIME_OF.matcher(name).matches()) {
-      return Typed.truth(name, ConnectJson.textOf(mark));
+  private void refuseDecimals(JsonNode row, List<String> names, List<String> listed) {
+    for (String name : names) {
+      if (listed.contains(name)) {
+        JsonNode value = find(row, name);
+        decimals.refuse(name, value, "name it as " + name + AS_TEXT + (value.isArray() ? "s" : ""));
+      }
     }
-    var anyZone = new Notation();
-    anyZone.zone = ZoneOffset.UTC;
-    return anyZone.timeOf(name, ConnectJson.textOf(mark)) != null;
   }
 
   private ObjectNode postOfRow(JsonNode row) {
@@ -194,13 +208,8 @@ final class PostMapping {
       throw new DataException(
           "the value must be an object with a post's fields, got " + row.getNodeType());
     }
-    for (String name : doubted) {
-      if (isSet(name, find(row, name))) {
-        throw new DataException(
-            "%s is set; withdraw such rows with fields.deleted=%1$s, or keep them live with fields.deleted=__deleted"
-                .formatted(name));
-      }
-    }
+    deletion.sitesOwn().forEach(name -> named(row, name));
+    deletion.refuseUnnamed(row);
     ObjectNode post = Json.MAPPER.createObjectNode();
     for (String name : List.of("lat", "lon")) {
       JsonNode degrees = find(row, name);
@@ -215,16 +224,17 @@ final class PostMapping {
     JsonNode expiry = sent(ConnectJson.EXPIRY, find(row, ConnectJson.EXPIRY));
     String time =
         isAbsent(expiry) ? null : notation.timeOf(ConnectJson.EXPIRY, ConnectJson.textOf(expiry));
-    if (time != null && row.has("lat") && !row.has(ConnectJson.EXPIRY)) {
-      throw new DataException(
-          "expires_at is spelled in another case than lat, so it may not be the post's; rename it,"
-              + " or drop it");
-    } else if (time != null) {
+    if (time != null) {
+      refuseOtherCase(row, ConnectJson.EXPIRY);
       post.put(ConnectJson.EXPIRY, time);
     }
-    AS_THEY_ARE.stream()
-        .filter(row::hasNonNull)
-        .forEach(name -> post.set(name, sent(name, row.get(name))));
+    for (String name : AS_THEY_ARE) {
+      JsonNode value = find(row, name);
+      if (row.hasNonNull(name) || !isAbsent(value)) {
+        refuseOtherCase(row, name);
+        post.set(name, sent(name, value));
+      }
+    }
     var lines = new StringJoiner("\n");
     for (String name : text) {
       JsonNode line = named(row, name);
@@ -251,6 +261,15 @@ final class PostMapping {
     return post;
   }
 
+  private static void refuseOtherCase(JsonNode row, String name) {
+    if (row.has("lat") && !row.has(name)) {
+      throw new DataException(
+          name
+              + " is spelled in another case than lat, so it may not be the post's; rename it, or"
+              + " drop it");
+    }
+  }
+
   private static ObjectNode objectOf(ObjectNode post, String field, String name) {
     if (post.has(field) && !post.get(field).isObject()) {
       throw new DataException(field + " must be an object, so that " + name + " can go into it");
@@ -266,12 +285,6 @@ final class PostMapping {
             : value.isNumber() || value.isBoolean() ? Cell.Type.SCALAR : Cell.Type.STRING);
   }
 
-  private static boolean isAbsent(JsonNode value) {
-    return value.isMissingNode()
-        || value.isNull()
-        || (value.isTextual() && Typed.trim(value.asText()).isEmpty());
-  }
-
   /**
    * A field that a setting names. JSON may leave out what is null, so a record need not have it.
    */
@@ -281,31 +294,5 @@ final class PostMapping {
       LOG.warn("A record has no field {}; if none has, correct the setting that names it", name);
     }
     return value.isMissingNode() ? NullNode.getInstance() : sent(name, value);
-  }
-
-  /** As the importer finds a column: in any case, or by a path such as {@code price.amount}. */
-  private static JsonNode find(JsonNode row, String name) {
-    if (row.has(name)) {
-      return row.get(name);
-    }
-    for (Map.Entry<String, JsonNode> member : row.properties()) {
-      if (member.getKey().equalsIgnoreCase(name)) {
-        return member.getValue();
-      }
-    }
-    int dot = name.indexOf('.');
-    return dot < 0
-        ? MissingNode.getInstance()
-        : find(find(row, name.substring(0, dot)), name.substring(dot + 1));
-  }
-
-  private static JsonNode sent(String name, JsonNode value) {
-    if (UNSENT.matcher(value.isContainerNode() ? value.toString() : value.asText()).find()) {
-      throw new DataException(
-          name
-              + " was unavailable to the change feed; have the database send whole rows, as with"
-              + " REPLICA IDENTITY FULL");
-    }
-    return value;
   }
 }

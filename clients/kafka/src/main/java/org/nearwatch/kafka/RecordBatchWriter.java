@@ -70,9 +70,10 @@ record RecordBatchWriter(
     List<ObjectNode> posts = new ArrayList<>();
     for (SinkRecord record : replaced) {
       try {
-        ObjectNode post = fields.postOf(record.value()).orElse(null);
+        String id = fields.idOf(record.key());
+        ObjectNode post = fields.postOf(id, record.value()).orElse(null);
         if (post != null) {
-          posts.add(post.put("id", fields.idOf(record.key())));
+          posts.add(post.put("id", id));
           mapped.add(record);
         }
       } catch (DataException e) {
@@ -107,7 +108,7 @@ record RecordBatchWriter(
     String key = UUID.nameUUIDFromBytes(place.getBytes(UTF_8)).toString();
     Claim claim = claimOf.apply(record);
     try {
-      ObjectNode post = fields.postOf(record.value()).orElse(null);
+      ObjectNode post = fields.postOf(id, record.value()).orElse(null);
       return new Sent(
           id,
           records,

@@ -149,8 +149,8 @@ final class SinkSettings extends AbstractConfig {
             ConfigDef.Type.STRING,
             "",
             Importance.LOW,
-            "For keys that are JSON: json reads the id in them, and text takes them as they"
-                + " stand.");
+            "For keys that are JSON: json reads the id in them, json_text also where that looks"
+                + " like Base64, and text takes them as they stand.");
   }
 
   /** No topic's name has a space. */

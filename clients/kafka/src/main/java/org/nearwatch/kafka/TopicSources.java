@@ -49,7 +49,7 @@ record TopicSources(Nearwatch client, String prefix) {
   }
 
   /** Claims a source that nobody writes under, so tasks that do so at once need not take turns. */
-  void note(String source) throws InterruptedException {
-    client.call("POST", "/v1/sources/" + source + "/claim");
+  long note(String source) throws InterruptedException {
+    return client.call("POST", "/v1/sources/" + source + "/claim").required("epoch").asLong();
   }
 }

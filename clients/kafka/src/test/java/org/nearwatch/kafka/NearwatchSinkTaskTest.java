@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.WakeupException;
 import org.apache.kafka.connect.errors.RetriableException;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -254,6 +255,81 @@ class NearwatchSinkTaskTest {
     assertThat(sent("text")).endsWith("anew");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"running", "restarted", "retrying", "full"})
+  void aTopicThatIsMadeAnewIsReadFromItsStartHoweverLongItIs(String state) {
+    task.put(List.of(ad("a", "old", 9)));
+    List<SinkRecord> owed = records(state.equals("full") ? "429" : "503");
+    switch (state) {
+      case "retrying" -> mustBeRepeated(owed);
+      case "full" -> task.put(owed);
+      default -> {}
+    }
+    worker.topicId = Uuid.randomUuid();
+    if (state.equals("restarted")) {
+      task.preCommit(Map.of(ADS, new OffsetAndMetadata(10)));
+      restart();
+    }
+    sent.clear();
+    hasRoom = true;
+    task.put(state.equals("retrying") ? owed : List.of(ad("b", "from the middle", 11)));
+
+    assertThat(worker.rewinds).isEqualTo(Map.of(ADS, 0L));
+    task.preCommit(Map.of(ADS, new OffsetAndMetadata(12)));
+    assertThat(worker.committed).endsWith(0L);
+    assertThat(sent("id"))
+        .isEqualTo(Set.of("retrying", "full").contains(state) ? List.of("a") : List.of());
+    worker.rewinds.clear();
+    restart();
+    task.put(List.of(ad("c", "first", 0)));
+    assertThat(sent("text")).endsWith("first");
+    assertThat(worker.rewinds).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTaskFailsOnOldDisksThatHaveItsClaimsAndALongerFeed(boolean isRestarted) {
+    task.put(records("kept"));
+    var image = new HashMap<>(tenures);
+    task.put(List.of(ad("a", "lost", 11)));
+    task.preCommit(Map.of(ADS, new OffsetAndMetadata(12)));
+    tenures.clear();
+    tenures.putAll(image);
+    lastTenure.addAndGet(1000);
+    if (isRestarted) {
+      restart();
+    }
+
+    assertThatThrownBy(() -> task.put(List.of(ad("b", "later", 12))))
+        .isNotInstanceOf(RetriableException.class)
+        .hasMessageContaining("may lack records of ads-0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"running", "idle", "restarted"})
+  void aTaskFailsUntilItsOffsetsAreSetIfKafkaHasDeletedItsNextRecords(String state) {
+    task.put(records("first"));
+    task.put(List.of(ad("a", "after a transaction's mark", 12)));
+    worker.consumer.seek(ADS, 14);
+    task.put(List.of());
+    task.preCommit(Map.of(ADS, new OffsetAndMetadata(13)));
+    worker.consumer.updateBeginningOffsets(Map.of(ADS, 20L));
+    worker.consumer.seek(ADS, 20);
+    List<SinkRecord> later = state.equals("idle") ? List.of() : List.of(ad("b", "later", 20));
+    if (state.equals("restarted")) {
+      restart();
+    }
+
+    assertThatThrownBy(() -> task.put(later))
+        .isNotInstanceOf(RetriableException.class)
+        .hasMessageContaining("deleted the offsets 14 to 19 of ads-0");
+    assertThat(worker.committed).endsWith(14L);
+    worker.group.clear();
+    restart();
+    task.put(List.of(ad("b", "later", 20)));
+    assertThat(sent("text")).endsWith("later");
+  }
+
   @Test
   void aConnectorThatWasReplacedWritesNothingUntilItsOffsetsAreReset() {
     task.put(records("old"));
@@ -355,7 +431,7 @@ class NearwatchSinkTaskTest {
     restart();
     task.put(records("new"));
     assertThat(sent("text")).containsExactly("old", "new");
-    assertThat(lastTenure).hasValue(1);
+    assertThat(tenuresByKey.values()).as("the tenures").containsExactly(1);
   }
 
   @Test
@@ -393,7 +469,7 @@ class NearwatchSinkTaskTest {
     restart();
     assertThatThrownBy(() -> task.put(records("old"))).hasMessageContaining("a newer connector");
     assertThat(sent("text")).containsExactly("new");
-    assertThat(lastTenure).hasValue(1);
+    assertThat(tenuresByKey.values()).as("the tenures").containsExactly(1);
   }
 
   @Test
@@ -406,7 +482,7 @@ class NearwatchSinkTaskTest {
     tenureAge = 0;
     task.put(records("good"));
     assertThat(sent("text")).containsExactly("good");
-    assertThat(lastTenure).hasValue(1);
+    assertThat(tenuresByKey.values()).as("the tenures").containsExactly(1);
   }
 
   @Test
@@ -665,7 +741,10 @@ class NearwatchSinkTaskTest {
         noted.add(source);
       }
       answer(exchange, 200, "{'epoch':" + (restoredAt + (noted.contains(source) ? 1 : 0)) + "}");
-    } else if (source.matches(".*:(tenure|none)")) {
+    } else if (source.contains(":witness:") && exchange.getRequestMethod().equals("POST")) {
+      tenures.put(source, lastTenure.incrementAndGet());
+      answer(exchange, 200, "{'epoch':" + lastTenure + "}");
+    } else if (source.matches(".*:(tenure|none|witness:.)")) {
       answerTenure(exchange, source);
     } else if (exchange.getRequestMethod().equals("GET")) {
       answer(

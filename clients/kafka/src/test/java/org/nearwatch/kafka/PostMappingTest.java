@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.Date;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -50,12 +52,12 @@ class PostMappingTest {
   }
 
   private Object postOf(Object value) {
-    return fields.postOf(value).orElseThrow();
+    return fields.postOf("7", value).orElseThrow();
   }
 
   private String read(String json) {
     return fields
-        .postOf(json.replace('\'', '"'))
+        .postOf("7", json.replace('\'', '"'))
         .map(post -> post.toString().replace('"', '\''))
         .orElse("withdrawn");
   }
@@ -66,8 +68,10 @@ class PostMappingTest {
         "{'title':'Cot','__deleted':'true'}",
         "{'__deleted':true,'price':'HzY='}",
         "{'__op':'d'}",
+        "{'__OP':'D'}",
+        "{'table':'SHOP.ADS','op_type':'D','LAT':1}",
         "{'IS_DELETED':1}",
-        "{'deleted_at':'2030-01-01 10:00:00'}",
+        "{'deleted_at':'2020-01-01 10:00:00'}",
         "{'op':'d','before':{'title':'Cot'},'after':null}",
         "{'op':'u','after':{'deleted':true}}",
         "{'schema':{},'payload':{'op':'d','before':null}}",
@@ -82,6 +86,9 @@ class PostMappingTest {
   @ValueSource(
       strings = {
         "{'Title':'Cot','PRICE':79.90,'__deleted':'false','deleted_at':null,'other':'__debezium_unavailable_value'}",
+        "{'table':'SHOP.ADS','op_type':'U','TITLE':'Cot','PRICE':79.90}",
+        "{'op_type':'rent','deleted_by':'ann','title':'Cot','price':79.90}",
+        "{'op':'u','before':{'id':7,'n':6},'after':{'id':7,'n':7,'title':'Cot','price':79.90}}",
         "{'op':'u','before':{'title':'Bed'},'after':{'title':'Cot','price':79.90}}",
         "{'table':'ads','type':'insert','data':{'title':'Cot','price':79.90}}",
         "{'schema':{'fields':[{'field':'after','fields':[{'field':'price','name':'org.apache.kafka.connect.data.Decimal','parameters':{'scale':'2'}}]}]},'payload':{'op':'c','after':{'title':'Cot','price':'HzY='}}}",
@@ -103,6 +110,17 @@ class PostMappingTest {
         "{'price':'79.90'}|price:number",
         "{'brand':'HzY='}|brand:text",
         "{'price':{'scale':2,'value':'HzY='}}|price is an object",
+        "{'op':'c','after':{'brand':'AK/I'}}|brand:text",
+        "{'op':'c','after':{'brand':['AYag']}}|brand:texts",
+        "{'op':'c','after':{'url':'HzY='}}|url:text",
+        "{'op_type':'U','before':{'ID':6},'after':{'ID':7}}|ID from 6 to 7",
+        "{'table':'ads','type':'update','old':{'id':7},'data':{'id':8}}|id from 7 to 8",
+        "{'table':'users','type':'delete','data':{'id':7,'name':'Ann'}}|no listing",
+        "{'op':'d','lat':1}|may be a delete",
+        "{'lat':1,'Data':{'a':1}}|another case",
+        "{'url':[95,95,100,101,98,101,122,105,117,109,95,117,110,97,118,97,105,108,97]}|url was"
+            + " unavailable",
+        "{'url':['b68a35a7-17ad-35b3-af2a-ae46edb4545a']}|url was unavailable",
         "{'__deleted':'maybe'}|true or false",
         "{'op':'t','after':null}|no change of one row",
         "{'expires_at':47297}|values.dates=seconds",
@@ -140,8 +158,13 @@ class PostMappingTest {
       strings = {
         "{'deleted':true}",
         "{'_deleted':true}",
+        "{'isDeleted':true}",
+        "{'del_flag':'Y'}",
+        "{'deletedAt':'2020-01-05T10:00:00Z'}",
+        "{'DateDeleted':'2020-01-05'}",
+        "{'DELETEDON':1600000000}",
         "{'IS_DELETED':1}",
-        "{'deleted_at':'2030-01-01 10:00:00'}"
+        "{'deleted_at':'2020-01-01 10:00:00'}"
       })
   void aSitesOwnMarkWithdrawsNothingUnasked(String value) {
     assertThatThrownBy(() -> read(value))
@@ -151,6 +174,65 @@ class PostMappingTest {
     assertThat(read("{'__deleted':'true'}")).isEqualTo("withdrawn");
     fields = mapping("fields.deleted", "__deleted");
     assertThat(read(value)).isEqualTo("{}");
+  }
+
+  @Test
+  void aMarkIsDoubtedIfTheRowLacksTheOneThatIsNamed() {
+    fields = mapping("fields.deleted", "is_deleted");
+    assertThatThrownBy(() -> read("{'isDeleted':true}")).hasMessageContaining("=isDeleted");
+    assertThat(read("{'is_deleted':false,'deleted_at':'2020-01-01'}")).isEqualTo("{}");
+  }
+
+  @Test
+  void aColumnOfJsonIsReadThoughItComesAsText() {
+    fields = mapping("fields.deleted", "meta.gone", "fields.attributes", "meta.color");
+    assertThat(read("{'meta':'{\\'gone\\':true}'}")).isEqualTo("withdrawn");
+    assertThat(read("{'meta':'{\\'color\\':1}'}")).isEqualTo("{'attributes':{'meta.color':1}}");
+    assertThatThrownBy(() -> read("{'meta':'__debezium_unavailable_value'}"))
+        .hasMessageContaining("unavailable");
+    String schema = "{'fields':[{'field':'data','name':'io.debezium.data.Json'}]}";
+    assertThat(read("{'schema':" + schema + ",'payload':{'data':'[1.50]'}}"))
+        .isEqualTo("{'data':[1.50]}");
+  }
+
+  @Test
+  void aDeletionThatIsStillToComeWithdrawsNothing() {
+    fields = mapping("fields.deleted", "deleted_at");
+    assertThat(Stream.of("'9999-12-31'", "'9999-12-31T23:59:59Z'", "253402300799000", "2932896"))
+        .allSatisfy(never -> assertThat(read("{'deleted_at':" + never + "}")).isEqualTo("{}"));
+    assertThatThrownBy(() -> read("{'deleted_at':'2999-01-01'}")).hasMessageContaining("to come");
+    assertThat(read("{'deleted_at':'" + LocalDate.now(ZoneOffset.ofHours(14)) + "'}"))
+        .isEqualTo("withdrawn");
+  }
+
+  @Test
+  void aFieldThatHasHadADecimalInBase64HasNoWordsUntilItIsTyped() {
+    String word = "{'op':'c','after':{'brand':'Acme'}}";
+    String both = "{'op':'c','after':{'brand':'AK/I','url':'AK/I'}}";
+    assertThat(read(word)).contains("Acme");
+    assertThat(read("{'schema':{},'payload':" + both + "}")).contains("AK/I");
+    assertThatThrownBy(() -> read(both)).hasMessageContaining("Base64");
+    assertThatThrownBy(() -> read(word)).hasMessageContaining("brand:text");
+    fields = mapping("fields.attributes", "brand:text", "fields.data", "url:text");
+    assertThat(read(both)).isEqualTo("{'attributes':{'brand':'AK/I'},'data':{'url':'AK/I'}}");
+  }
+
+  @Test
+  void maxwellsKeysAreReadAndADecimalKeyWithNoSchemaIsRefused() {
+    String array = "[\"shop\",\"ads\",[{\"id\":7}]]";
+    assertThatThrownBy(() -> fields.idOf(array)).hasMessageContaining("values.ids=json");
+    fields = mapping("values.ids", "json");
+    assertThat(Stream.of(array, "{\"database\":\"shop\",\"table\":\"ads\",\"pk.id\":7}"))
+        .map(fields::idOf)
+        .containsOnly("7");
+    assertThatThrownBy(() -> fields.idOf("{\"id\":\"DQ==\"}")).hasMessageContaining("json_text");
+    assertThat(mapping("values.ids", "json_text").idOf("{\"id\":\"DQ==\"}")).isEqualTo("DQ==");
+  }
+
+  @Test
+  void thePostsOwnFieldsAreFoundInTheCaseOfThePlace() {
+    assertThat(read("{'LAT':1,'KEYWORDS':['oak'],'ATTRIBUTES':{'a':1},'DATA':2}"))
+        .isEqualTo("{'lat':1,'keywords':['oak'],'attributes':{'a':1},'data':2}");
   }
 
   @Test
@@ -286,10 +368,10 @@ class PostMappingTest {
 
   @Test
   void aValueThatIsNoPostNamesItsFault() {
-    assertThatThrownBy(() -> fields.postOf("{")).hasMessageContaining("not JSON");
+    assertThatThrownBy(() -> fields.postOf("7", "{")).hasMessageContaining("not JSON");
     assertThatThrownBy(() -> postOf(Map.of("title", new byte[1])))
         .hasMessageStartingWith("title must");
-    assertThatThrownBy(() -> fields.postOf("null")).hasMessageContaining("must be an object");
+    assertThatThrownBy(() -> fields.postOf("7", "null")).hasMessageContaining("must be an object");
     assertThatThrownBy(() -> postOf(Map.of("title", List.of())))
         .hasMessageStartingWith("title must");
     assertThatThrownBy(() -> postOf(Map.of("data", 1, "url", "/7")))

@@ -7,13 +7,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.WakeupException;
+import org.apache.kafka.common.internals.ClusterResourceListeners;
 import org.apache.kafka.common.metrics.PluginMetrics;
+import org.apache.kafka.common.utils.internals.LogContext;
 import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.apache.kafka.connect.sink.SinkTaskContext;
 
@@ -28,9 +32,19 @@ final class StandInWorker implements SinkTaskContext {
   final Map<TopicPartition, Long> rewinds = new HashMap<>();
   volatile KafkaException commitFailure;
   int listings;
+  Uuid topicId = Uuid.randomUuid();
 
   final MockConsumer<byte[], byte[]> consumer =
       new MockConsumer<>("earliest") {
+        @SuppressWarnings("unused") // The task reads it by its name.
+        private final Metadata metadata =
+            new Metadata(0, 0, 0, new LogContext(), new ClusterResourceListeners()) {
+              @Override
+              public Map<String, Uuid> topicIds() {
+                return Map.of("ads", topicId);
+              }
+            };
+
         @Override
         public void commitSync(Map<TopicPartition, OffsetAndMetadata> offsets, Duration wait) {
           if (commitFailure != null) {
@@ -68,6 +82,7 @@ final class StandInWorker implements SinkTaskContext {
     List<PartitionInfo> all = new ArrayList<>();
     for (int i = 0; i < count; i++) {
       all.add(new PartitionInfo(topic, i, null, null, null));
+      consumer.updateBeginningOffsets(Map.of(new TopicPartition(topic, i), 0L));
       consumer.updateEndOffsets(Map.of(new TopicPartition(topic, i), end));
     }
     consumer.updatePartitions(topic, all);
