@@ -66,7 +66,7 @@ test("a search that is sent back has every edit and every other digit, however i
   const cases = [
     [whole, (search) => Object.assign(search, { paused: true }), whole],
     [`"data":${USER}`, () => {}, `"data":${USER}`],
-    [`"data":{"a":1}`, (search) => delete search.data, ""],
+    [`"data":{"a":1}`, (search) => delete search.data && Reflect.deleteProperty(search, "dataJson"), ""],
     [`"data":{"a":1}`, (search) => Object.assign(search.data, { a: true }), `"data":{"a":true}`],
     [`"data":{"a":1.10}`, (search) => Object.assign(search.data, { b: 1.1 }), `"data":{"a":1.10,"b":1.1}`],
     [`"data":{"a":${USER}}`, (search) => Object.assign(search, { data: [search.data.a] }), `"data":[${USER}]`],
@@ -82,6 +82,15 @@ test("a search that is sent back has every edit and every other digit, however i
   assert.equal(
     await resent(t, `"data":1.0`, COPIES[3], (search) => Object.assign(search, { dataJson: "2.0" })),
     `"data":2.0`,
+  );
+});
+
+test("dataJson still stands in for data, unless it was only saved", async (t) => {
+  const inPlace = ({ data, ...rest }) => ({ ...rest, dataJson: "1.0" });
+  assert.equal(await resent(t, `"data":1.0`, inPlace, () => {}), `"data":1.0`);
+  await assert.rejects(
+    resent(t, `"data":1.0`, COPIES[3], (search) => delete search.data),
+    /remove both/,
   );
 });
 

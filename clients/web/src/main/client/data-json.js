@@ -71,7 +71,7 @@ function withAsRead(json, whole, holders) {
  * @this {{dataJson: string, asRead?: AsRead}}
  */
 function savedSearch() {
-  return { ...this, dataJson: this.dataJson, asRead: { ...this.asRead, data: this.dataJson } };
+  return { ...this, dataJson: this.dataJson, asRead: { ...this.asRead, data: this.dataJson, isSaved: true } };
 }
 
 /**
@@ -168,7 +168,10 @@ function* textsOf(field, json, whole, holders) {
 export function writeLine({ dataJson, asRead, ...fields }) {
   if (dataJson === undefined && !asRead) return JSON.stringify(fields, unaltered);
   const { data, where, ...plain } = fields;
-  const isGiven = dataJson !== undefined && dataJson !== asRead?.data;
+  const isGiven = dataJson !== undefined && (dataJson !== asRead?.data || data === undefined);
+  if (isGiven && dataJson === asRead?.data && asRead.isSaved) {
+    throw new NearwatchError(400, "this search has dataJson but no data; remove both, or give both");
+  }
   const texts = {
     where: respelled("where", where, asRead?.where, unaltered),
     data: isGiven ? dataJson : respelled("data", data, asRead?.data, unaltered),

@@ -122,6 +122,10 @@ export type Subscription = {
 export type AsRead = {
     where?: string;
     data?: string;
+    /**
+     * It has been through `JSON.stringify`, which has added its `dataJson`.
+     */
+    isSaved?: boolean;
 };
 export type Subscribed = Omit<Subscription, "key"> & {
     id: string;
@@ -344,6 +348,7 @@ export type Watch = {
  * @typedef {object} AsRead The texts from which a search was parsed. Its numbers go back with their digits from these.
  * @property {string} [where]
  * @property {string} [data]
+ * @property {boolean} [isSaved] It has been through `JSON.stringify`, which has added its `dataJson`.
  */
 /** @typedef {Omit<Subscription, "key"> & {id: string, since: number}} Subscribed `since` is its position. */
 /**

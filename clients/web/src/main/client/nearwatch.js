@@ -67,6 +67,7 @@ export { NearwatchError };
  * @typedef {object} AsRead The texts from which a search was parsed. Its numbers go back with their digits from these.
  * @property {string} [where]
  * @property {string} [data]
+ * @property {boolean} [isSaved] It has been through `JSON.stringify`, which has added its `dataJson`.
  */
 
 /** @typedef {Omit<Subscription, "key"> & {id: string, since: number}} Subscribed `since` is its position. */
