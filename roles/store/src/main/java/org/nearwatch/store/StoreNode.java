@@ -46,6 +46,7 @@ public final class StoreNode implements Node {
   private final NodeSpec self;
   private final IntFunction<StoreSizes> sizes;
   private final Reworder reworder;
+  private final LostFinalize lostFinalize;
   private final SortedMap<Integer, ShardCopy> copies = new TreeMap<>();
   private final StoreServer server;
   private final RosterClient rosters;
@@ -71,10 +72,14 @@ public final class StoreNode implements Node {
     this.cluster = cluster;
     this.self = self;
     this.sizes = sizes;
+    rosters = new RosterClient(env, cluster);
+    lostFinalize = new LostFinalize(env, cluster.logAddresses(), rosters);
     server =
         new StoreServer(
-            env, copies, () -> parts == null ? Long.MIN_VALUE : parts.sweeper.overdueMillis());
-    rosters = new RosterClient(env, cluster);
+            env,
+            copies,
+            () -> parts == null ? Long.MIN_VALUE : parts.sweeper.overdueMillis(),
+            lostFinalize::isLost);
     reworder = new Reworder(env, cluster.logAddresses(), rosters, copies, speller);
     env.network().serve(Testimony.SERVICE, _ -> new Witness(env, copies));
     KeptFolders.open(env, cluster.logAddresses(), Shelf::isState, this::readDisk);
@@ -115,6 +120,7 @@ public final class StoreNode implements Node {
       parts = parts == null ? new Parts(follower, found) : parts;
       parts.shards.onPlan(plan, key);
       reworder.follow(plan);
+      lostFinalize.follow(plan);
     }
   }
 

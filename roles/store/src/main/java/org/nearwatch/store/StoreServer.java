@@ -11,11 +11,14 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.RoleHeap;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.LinkHandler;
@@ -52,6 +55,9 @@ final class StoreServer implements LinkHandler {
   /** The asks beyond so many that wait are refused. */
   private static final int MOST_WAITING = 10_000;
 
+  /** So are searches beyond this part of the heap, since one may have 64 KiB. */
+  private static final int SEARCHES_PART = 32;
+
   /** So many asks are searched for at once, and one more of those that may take any time. */
   private static final int SEARCHERS = 4;
 
@@ -64,7 +70,7 @@ final class StoreServer implements LinkHandler {
   /** So much of bodies goes on a full link for one ask: a result or two of short posts. */
   private static final int FEW_BODIES_BYTES = 16 << 10;
 
-  private sealed interface Task permits Answer, Bodies, Nearest, Page {}
+  private sealed interface Task permits Answer, Bodies, LookUp, Nearest, Page {}
 
   private non-sealed interface Answer extends Task {
     void write(Contents contents, WireWriter out) throws IOException;
@@ -74,6 +80,9 @@ final class StoreServer implements LinkHandler {
   private non-sealed interface Bodies extends Task {
     void write(Contents contents, int roomBytes, WireWriter out) throws IOException;
   }
+
+  /** An answer on which an edit may rest. */
+  private record LookUp(Answer answer) implements Task {}
 
   private record Nearest(Questions questions) implements Task {}
 
@@ -87,7 +96,8 @@ final class StoreServer implements LinkHandler {
       List<Integer> shards,
       long leastPosition,
       Task task,
-      long cameAtMillis) {
+      long cameAtMillis,
+      int searchBytes) {
     /**
      * The longest answer that may be sent just now. A backlog of fills can keep a link full, and
      * must not shut out the searches and bodies that readers wait for. Askers bound their calls.
@@ -107,6 +117,8 @@ final class StoreServer implements LinkHandler {
   private final Map<Integer, ShardCopy> copies;
   private final long run;
   private final LongSupplier overdueMillis;
+  private final BooleanSupplier barsEdits;
+  private final long mostSearchBytes = RoleHeap.bytes(Role.STORE) / SEARCHES_PART;
   private final Map<Link, Runs> askersRuns = new HashMap<>();
   private List<Ask> waiting = new ArrayList<>();
   private final Map<Ask, Questions> awaitingSweep = new LinkedHashMap<>();
@@ -115,11 +127,20 @@ final class StoreServer implements LinkHandler {
   private final Lane lengthy = new Lane(1, 10 * TURN_MILLIS);
   private final Lane pages = new Lane(1, TURN_MILLIS);
   private long reassuredAtMillis = Long.MIN_VALUE / 2;
+  private long searchBytes;
   private long answered;
   private long refused;
 
-  /** {@code overdueMillis} gives the time of day through which all expiries should be done. */
-  StoreServer(Env env, Map<Integer, ShardCopy> copies, LongSupplier overdueMillis) {
+  /**
+   * @param overdueMillis gives the time of day through which all expiries should be done
+   * @param barsEdits says whether lookups must wait, as they do for their position
+   */
+  StoreServer(
+      Env env,
+      Map<Integer, ShardCopy> copies,
+      LongSupplier overdueMillis,
+      BooleanSupplier barsEdits) {
+    this.barsEdits = barsEdits;
     this.overdueMillis = overdueMillis;
     this.copies = copies;
     loop = env.loop();
@@ -149,9 +170,16 @@ final class StoreServer implements LinkHandler {
           throw new MalformedException("shards " + shards + " cannot be asked for " + call);
         }
       }
-      serve(
-          new Ask(
-              link, number, shards, leastPosition, readCall(call, shards, in), loop.nowMillis()));
+      int bytes = call == Call.NEAREST || call == Call.PAST ? in.remaining() : 0;
+      Task task = readCall(call, shards, in);
+      var ask = new Ask(link, number, shards, leastPosition, task, loop.nowMillis(), bytes);
+      boolean isFull = bytes > 0 && searchBytes >= mostSearchBytes;
+      searchBytes += bytes;
+      if (isFull) {
+        refuse(ask);
+      } else {
+        serve(ask);
+      }
     }
   }
 
@@ -226,16 +254,19 @@ final class StoreServer implements LinkHandler {
   private void serve(Ask ask) {
     boolean mayWait =
         loop.nowMillis() < ask.cameAtMillis() + WAIT_MILLIS && waiting.size() < MOST_WAITING;
-    if (refusesUnless(ask, copy -> mayWait || copy.position() >= ask.leastPosition())) {
+    boolean isBarred = ask.task() instanceof LookUp && barsEdits.getAsBoolean();
+    if (refusesUnless(
+        ask, copy -> mayWait || (!isBarred && copy.position() >= ask.leastPosition()))) {
       return;
     }
     long position = position(ask);
-    if (position < ask.leastPosition()) {
+    if (isBarred || position < ask.leastPosition()) {
       waiting.add(ask);
       return;
     }
     switch (ask.task()) {
       case Answer answer -> answer(ask, position, answer);
+      case LookUp(Answer answer) -> answer(ask, position, answer);
       case Bodies bodies ->
           answer(ask, position, (from, out) -> bodies.write(from, ask.room(), out));
       case Nearest(Questions questions) ->
@@ -362,6 +393,7 @@ final class StoreServer implements LinkHandler {
     WireWriter out = Word.ANSWER.on(ask.number()).varint(position);
     if (copy.read(contents -> answer.write(contents, out)) && out.size() <= ask.room()) {
       answered++;
+      searchBytes -= ask.searchBytes();
       ask.link().send(out);
     } else {
       refuse(ask);
@@ -374,6 +406,7 @@ final class StoreServer implements LinkHandler {
 
   private void refuse(Ask ask, int shard) {
     refused++;
+    searchBytes -= ask.searchBytes();
     WireWriter refusal = Word.REFUSAL.on(ask.number());
     ask.link().send(ask.shards().size() > 1 ? refusal.varint(shard) : refusal);
   }
@@ -381,7 +414,7 @@ final class StoreServer implements LinkHandler {
   private static Task readCall(Call call, List<Integer> shards, WireReader in) {
     return switch (call) {
       case JOINT -> throw new MalformedException("a joint ask has no call");
-      case LOOK_UP -> lookUp(Lookup.read(in));
+      case LOOK_UP -> new LookUp(lookUp(Lookup.read(in)));
       case NEAREST -> nearest(shards, in.list(Question::read), in.oneOf(Pace.values()));
       case PAST -> past(shards, in.list(PastQuestion::read), in.oneOf(Pace.values()));
       case BODIES -> allBodies(in.longs());

@@ -12,6 +12,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.RoleHeap;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.record.Reach;
 import org.nearwatch.delivery.Hindsight;
@@ -37,6 +39,12 @@ public final class StorePast implements Hindsight {
   private static final int MOST_READ_CALLS = 64;
 
   private static final int MOST_QUEUED = 2048;
+
+  /**
+   * The part of the heap for the searches that are queued or asked, which may have 64 KiB each.
+   * Recalls, reads and previews each have one. A caller that does not ask first gets one more.
+   */
+  private static final int HEAP_PART = 128;
 
   /** A crowd that wakes at once is left to its fills, which it needs in any case. */
   private static final int MOST_PREVIEW_CALLS = 2;
@@ -83,6 +91,7 @@ public final class StorePast implements Hindsight {
   private final Supplier<Backlog> backlog;
   private final int mostCalls;
   private final int mostQueued;
+  private final long mostBytes;
   private @Nullable StorePast reads;
   private @Nullable StorePast previews;
   private final SequencedMap<Subject, Asked> queued = new LinkedHashMap<>();
@@ -92,14 +101,25 @@ public final class StorePast implements Hindsight {
 
   private final List<Asked> alone = new ArrayList<>();
   private int calls;
+  private long heldBytes;
   private boolean isDown;
 
   public StorePast(Loop loop, Store store, Supplier<Backlog> backlog) {
-    this(loop, store, backlog, MOST_CALLS, MOST_QUEUED);
+    this(loop, store, backlog, RoleHeap.bytes(Role.MATCHER));
+  }
+
+  StorePast(Loop loop, Store store, Supplier<Backlog> backlog, long heapBytes) {
+    this(loop, store, backlog, MOST_CALLS, MOST_QUEUED, heapBytes / HEAP_PART);
   }
 
   private StorePast(
-      Loop loop, Store store, Supplier<Backlog> backlog, int mostCalls, int mostQueued) {
+      Loop loop,
+      Store store,
+      Supplier<Backlog> backlog,
+      int mostCalls,
+      int mostQueued,
+      long mostBytes) {
+    this.mostBytes = mostBytes;
     this.mostQueued = mostQueued;
     this.mostCalls = mostCalls;
     this.loop = loop;
@@ -109,22 +129,30 @@ public final class StorePast implements Hindsight {
 
   @Override
   public void recall(Retrospect question, Consumer<@Nullable DatedResult> done) {
-    if (queued.isEmpty()) {
-      loop.execute(this::advance);
+    var subject = new Subject(question.subscription(), question.from(), question.to());
+    Asked asked = queued.get(subject);
+    if (asked == null && heldBytes >= 2 * mostBytes) {
+      loop.execute(() -> done.accept(null));
+      return;
+    } else if (asked == null) {
+      if (queued.isEmpty()) {
+        loop.execute(this::advance);
+      }
+      asked = new Asked(question, loop.nowMillis(), new ArrayList<>(2));
+      int bytes = question.subscribe().length;
+      heldBytes += bytes;
+      asked.askers().add(_ -> heldBytes -= bytes);
+      queued.put(subject, asked);
     }
-    queued
-        .computeIfAbsent(
-            new Subject(question.subscription(), question.from(), question.to()),
-            _ -> new Asked(question, loop.nowMillis(), new ArrayList<>(1)))
-        .askers()
-        .add(done);
+    asked.askers().add(done);
   }
 
   @Override
   public Hindsight forReads() {
     reads =
         reads == null
-            ? new StorePast(loop, store, () -> Backlog.NONE, MOST_READ_CALLS, MOST_QUEUED)
+            ? new StorePast(
+                loop, store, () -> Backlog.NONE, MOST_READ_CALLS, MOST_QUEUED, mostBytes)
             : reads;
     return reads;
   }
@@ -134,7 +162,12 @@ public final class StorePast implements Hindsight {
     if (previews == null) {
       previews =
           new StorePast(
-              loop, store, this::backlogForPreviews, MOST_PREVIEW_CALLS, MOST_PREVIEWS_QUEUED);
+              loop,
+              store,
+              this::backlogForPreviews,
+              MOST_PREVIEW_CALLS,
+              MOST_PREVIEWS_QUEUED,
+              mostBytes);
     }
     return previews;
   }
@@ -149,6 +182,7 @@ public final class StorePast implements Hindsight {
     return !isDown
         && backlog.get() != Backlog.WATCHED
         && queued.size() < mostQueued
+        && heldBytes < mostBytes
         && (queued.isEmpty()
             || loop.nowMillis() - queued.firstEntry().getValue().atMillis() < PROMPT_MILLIS);
   }

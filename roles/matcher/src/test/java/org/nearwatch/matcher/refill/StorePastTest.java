@@ -144,6 +144,29 @@ class StorePastTest {
     assertThat(answers).containsExactly(TOLD, UNTOLD);
   }
 
+  @Test
+  void searchesThatWaitForTheStoreAreBoundedByTheirBytes() {
+    int bytes = question(SHORT, 1).subscribe().length;
+    var small =
+        new StorePast(
+            world.node(new Address("small", 1)).boot().loop(),
+            (questions, pace, reply) -> calls.add(new Call(questions, pace, reply)),
+            () -> backlog,
+            128L * 5 * bytes);
+    List<DatedResult> results = new ArrayList<>();
+    for (int to = 10; to < 30; to++) {
+      assertThat(small.isPrompt()).isEqualTo(to < 15);
+      small.recall(question(SHORT, to), results::add);
+    }
+    world.runFor(10);
+    assertThat(calls).flatMap(Call::questions).hasSize(10);
+    assertThat(results).hasSize(10).containsOnlyNulls();
+    assertThat(small.isPrompt()).isFalse();
+
+    calls.removeFirst().answer(FOUND);
+    assertThat(small.isPrompt()).isTrue();
+  }
+
   private static Retrospect question(DatedResult own, long to) {
     var facts = SubscribeFacts.plain(1, /* existing= */ true, 1);
     byte[] subscribe = Records.subscribe(0, 0, 1, "lamp".getBytes(UTF_8), facts, new byte[4]);
