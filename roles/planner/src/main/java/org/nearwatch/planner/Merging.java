@@ -73,6 +73,8 @@ final class Merging {
         && high.estimate.metered()
         && low.load + high.load <= COLD * Splitting.PIECE * layout.unit
         && low.size() + high.size() <= COLD * Splitting.pieceSize(layout)
+        && Splitting.piecesByBytes(layout, low.size() + high.size(), low.bytes() + high.bytes())
+            <= COLD
         && low.watched() + high.watched() <= layout.rules.mostWatched();
   }
 

@@ -66,6 +66,14 @@ final class Splitting {
   /** Groups are not split for their relative size below this many subscriptions. */
   static final int SMALL = 1_000;
 
+  /** A group whose subscriptions take more each, on average, is also judged by its bytes. */
+  private static final int BULKY_BYTES = 2048;
+
+  /** What a matcher keeps free is enough to checkpoint and split a group of about this. */
+  private static final long MOST_BULKY_BYTES = 20 << 20;
+
+  private static final long LEAST_PIECE_BYTES = 1 << 20;
+
   /** A split for load is refused if a piece would keep more than this share of it. */
   private static final double WORTHWHILE = 0.85;
 
@@ -109,6 +117,22 @@ final class Splitting {
   }
 
   /**
+   * Into how many pieces so many subscriptions must be cut for their bytes; 0 if they are usual.
+   */
+  static double piecesByBytes(Layout layout, int size, long bytes) {
+    return bytes <= (long) BULKY_BYTES * size
+        ? 0
+        : bytes
+            / Math.clamp(
+                PIECE * layout.meanBytes, LEAST_PIECE_BYTES, PIECE / TOO_MUCH * MOST_BULKY_BYTES);
+  }
+
+  private static boolean isTooBulky(Layout layout, PlannedGroup group) {
+    return group.size() > 1
+        && piecesByBytes(layout, group.size(), group.bytes()) > TOO_MUCH / PIECE;
+  }
+
+  /**
    * The size that pieces are shares of. In a middling cluster a tenth of a matcher is a whole town,
    * which would stay there as it grew, and take all of a hotspot. Small clusters keep large groups:
    * each matcher would probe many pieces of the same town anyway.
@@ -131,6 +155,7 @@ final class Splitting {
   private static boolean isTooLarge(Layout layout, PlannedGroup group) {
     return group.size() > layout.rules.largestGroup()
         || isTooWatched(layout, group)
+        || isTooBulky(layout, group)
         || (group.lane == 0
             && !layout.stalled
             && group.size() > Math.max(SMALL, TOO_MUCH * sizeUnit(layout)));
@@ -216,6 +241,10 @@ final class Splitting {
     int most = Math.min(group.size(), swamped.isEmpty() ? MOST_FOR_LOAD : MOST_IF_SWAMPED);
     double forLoad = heavy || chip ? Math.min(most, group.load / aim) : 0;
     double forSize = large ? group.size() / pieceSize(layout) : 0;
+    if (isTooBulky(layout, group)) {
+      double byBytes = piecesByBytes(layout, group.size(), group.bytes());
+      forSize = Math.max(forSize, Math.min(group.size(), byBytes));
+    }
     if (isTooWatched(layout, group)) {
       forSize = Math.max(forSize, 2.0 * group.watched() / layout.rules.mostWatched());
     }
@@ -317,7 +346,10 @@ final class Splitting {
     collectKinds(offer.tree(), kinds);
     String why =
         ask.bySize()
-            ? "it has " + group.size() + " subscriptions"
+            ? "it has "
+                + group.size()
+                + " subscriptions"
+                + (isTooBulky(layout, group) ? ", in " + (group.bytes() >> 20) + " MiB" : "")
             : String.format(
                 Locale.ROOT,
                 "it expects %.3f cores, and the mean matcher %.3f",

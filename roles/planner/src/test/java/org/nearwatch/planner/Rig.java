@@ -47,7 +47,6 @@ import org.nearwatch.placement.meter.SplitOffer;
  */
 final class Rig {
   private static final long ROUND_MILLIS = 500;
-  private static final int BYTES_A_SUBSCRIPTION = 300;
 
   private record Copy(String matcher, int group) {}
 
@@ -89,6 +88,7 @@ final class Rig {
   long mostPausedAtOnce;
   PlannerRules rules = PlannerRules.of(Settings.DEFAULTS);
   int blockSize = 100;
+  int bytesASubscription = 300;
   long roomBytes = Long.MAX_VALUE / 2;
   final Map<String, Long> roomOf = new HashMap<>();
   Plan plan = Plan.EMPTY;
@@ -218,7 +218,7 @@ final class Rig {
           new Work().set(CostCause.PROBE, load(group) / CostModel.USUAL.seconds(CostCause.PROBE));
       work.set(CostCause.COPY, 1);
       int size = blockSize * blocksOf(group.id()).size();
-      long bytes = (long) BYTES_A_SUBSCRIPTION * size;
+      long bytes = (long) bytesASubscription * size;
       work.set(CostCause.RECEIPT, receipts.applyAsDouble(group));
       int watches = (int) (watched(group) / group.holders().size());
       for (String name : group.matchers()) {
@@ -381,7 +381,7 @@ final class Rig {
   }
 
   long bytes(String matcher) {
-    return groupsOn(matcher).stream().mapToLong(this::size).sum() * BYTES_A_SUBSCRIPTION;
+    return groupsOn(matcher).stream().mapToLong(this::size).sum() * bytesASubscription;
   }
 
   long size(Group group) {
