@@ -136,10 +136,10 @@ public final class BodyCheck implements FeedReader.Listener {
     }
   }
 
-  private static boolean isSame(byte[] body, byte[] record) {
+  static boolean isSame(byte[] body, byte[] record) {
     return switch (RecordKind.of(body, 0)) {
       case POST -> RecordKind.POST.isAt(record, 0) && isShownAlike(body, record);
-      case SUBSCRIBE -> RecordKind.SUBSCRIBE.isAt(record, 0) && isShownAlike(body, record);
+      case SUBSCRIBE -> RecordKind.SUBSCRIBE.isAt(record, 0) && isAskedAlike(body, record);
       case REVISE,
           UNSUBSCRIBE,
           RESPELL,
@@ -162,11 +162,28 @@ public final class BodyCheck implements FeedReader.Listener {
    * and a matcher those that make a post long.
    */
   private static boolean isShownAlike(byte[] body, byte[] record) {
-    return Records.latE7(body, 0) == Records.latE7(record, 0)
-        && Records.lonE7(body, 0) == Records.lonE7(record, 0)
+    return hasSamePlace(body, record)
         && Arrays.equals(afterWords(body), afterWords(record))
         && (!Records.bodyUsesWords(record, 0, record.length)
             || Arrays.equals(firstField(body), firstField(record)));
+  }
+
+  /** A restore that adds a store gives a subscribe other words and facts than the log has. */
+  private static boolean isAskedAlike(byte[] body, byte[] record) {
+    return hasSamePlace(body, record)
+        && Records.k(body, 0) == Records.k(record, 0)
+        && Arrays.equals(
+            body,
+            Records.bodyFrom(body, 0),
+            body.length,
+            record,
+            Records.bodyFrom(record, 0),
+            record.length);
+  }
+
+  private static boolean hasSamePlace(byte[] body, byte[] record) {
+    return Records.latE7(body, 0) == Records.latE7(record, 0)
+        && Records.lonE7(body, 0) == Records.lonE7(record, 0);
   }
 
   private static byte[] afterWords(byte[] record) {
