@@ -13,4 +13,4 @@ but would have added two libraries for one comparison.
 
 **Cost.** A gzip file is unpacked twice. One with padding after its end is refused.
 
-**Left.** A cut exactly between two members leaves a valid file. A pipe cannot be read twice, so its damage shows only after its rows are sent.
+**Left.** A cut exactly between two members leaves a valid file, which a nightly load [now doubts](bug-gzip-cut-between-members.md). A pipe cannot be read twice, so its damage shows only after its rows are sent.

@@ -15,6 +15,6 @@ A live feed on a pipe claims nothing unless it is given a `--source`, or each ni
 
 **Cost.** Two calls for each load. Loads of different exports that run at once with one token need `--source`.
 
-**Left.** The load that begins last wins, even if it is given the older file.
+**Left.** The load that begins last wins, even if it is given the older file. No load can tell. Take two sites that run the same commands on the same bytes at the same times. At one, the second file is a stale export. At the other, the prices really have gone back, and the withdrawn listing is for sale again. The right outcomes differ, and only the rows' age could decide, which the file does not hold. Its time of change is no substitute: a slow export reads first and ends last, and a download has the time of the download. So the manual tells the caller to load only the newest.
 
 **A tester of the fix** showed that it is really the load that the cluster answers last: one that waited on a paused gateway claimed after its successor had ended. See [that bug](bug-older-load-claims-last.md).

@@ -70,6 +70,7 @@ final class ColumnMapping {
   private final Map<String, List<String>> chosen = new HashMap<>();
 
   private final List<String> paths;
+  private boolean hasUnusedColumns;
 
   /** Takes the values of {@code --column}, each {@code FIELD=NAME,NAME}. */
   ColumnMapping(WriteKind kind, List<String> choices, Notation notation, PrintWriter notes) {
@@ -137,6 +138,15 @@ final class ColumnMapping {
   /** All the names that {@code --column} gives, in lower case. */
   List<String> chosenNames() {
     return chosen.values().stream().flatMap(List::stream).sorted().toList();
+  }
+
+  boolean isChosen(String field) {
+    return chosen.containsKey(field);
+  }
+
+  /** Whether any row so far has had a column that is not stored. */
+  boolean hasUnusedColumns() {
+    return hasUnusedColumns;
   }
 
   /** The chosen names that may lead into an object, as {@code seller.lat} does. */
@@ -224,6 +234,7 @@ final class ColumnMapping {
     for (int column = 0; column < names.size(); column++) {
       if (fields.get(column).equals(OTHER)) {
         others.add(column);
+        hasUnusedColumns = !kind.isPost();
         ignored.see(names.get(column));
       }
     }
@@ -372,7 +383,7 @@ final class ColumnMapping {
   }
 
   /** The same for {@code Expires At}, {@code expiresAt} and {@code expires_at}. */
-  private static String lettersOf(String name) {
+  static String lettersOf(String name) {
     return plain(name).replaceAll("[\\s\\h_.()-]", "");
   }
 

@@ -11,8 +11,9 @@ import java.util.List;
  *
  * @param gone the ids that today's lacks
  * @param shared the numbers of today's ids that it has too
+ * @param hadMembers whether it was several gzip members
  */
-record EarlierExport(List<String> gone, BitSet shared, Ending.Mark mark) {
+record EarlierExport(List<String> gone, BitSet shared, Ending.Mark mark, boolean hadMembers) {
   static EarlierExport of(Path entry, Export today) throws IOException, InterruptedException {
     List<String> gone = new ArrayList<>();
     var shared = new BitSet();
@@ -28,6 +29,7 @@ record EarlierExport(List<String> gone, BitSet shared, Ending.Mark mark) {
             }
           }
         };
-    return new EarlierExport(gone, shared, LoadLedger.read(entry, ids).mark());
+    LoadLedger.Summary summary = LoadLedger.read(entry, ids);
+    return new EarlierExport(gone, shared, summary.mark(), summary.hasMembers());
   }
 }

@@ -134,6 +134,10 @@ final class FileText implements Closeable {
     return bytes.size % WRITERS_BLOCK_BYTES == 0;
   }
 
+  boolean hasGzipMembers() throws IOException {
+    return WholeGzip.hasSeveralMembers(bytes.open());
+  }
+
   /** Reads from the start. */
   BufferedReader open() throws IOException {
     return decoded(bytes.open());

@@ -36,10 +36,12 @@ import org.nearwatch.runtime.OwnerOnly;
  *
  * <pre>
  *   in gzip:  version:4  each id  an empty id
- *             the name of the export's {@link Ending.Mark}  a word that is not used  era:8
+ *             the name of the export's {@link Ending.Mark}  a word  era:8
  *             each withdrawal's id and position:8, the newest first  an empty id
  *             whether older ones were dropped:1
  * </pre>
+ *
+ * <p>The word is {@code MEMBERS} if the export had several gzip members. Any other says nothing.
  */
 final class LoadLedger implements Closeable {
   /** Hears the parts of an entry. */
@@ -53,7 +55,7 @@ final class LoadLedger implements Closeable {
   }
 
   /** What else an entry has. */
-  record Summary(Ending.Mark mark, long era, boolean hasDropped) {}
+  record Summary(Ending.Mark mark, boolean hasMembers, long era, boolean hasDropped) {}
 
   static final long NO_ERA = -1;
 
@@ -62,6 +64,7 @@ final class LoadLedger implements Closeable {
 
   private static final Format FORMAT = new Format("import ledger", 1);
   private static final String PREFIX = "nearwatch-ids-";
+  private static final String MEMBERS = "MEMBERS";
   private static final String DRAFT = ".draft";
 
   private final List<Path> found = new ArrayList<>();
@@ -112,7 +115,7 @@ final class LoadLedger implements Closeable {
         visitor.id(id);
       }
       var mark = Ending.Mark.valueOf(in.readUTF());
-      var _ = in.readUTF();
+      boolean hasMembers = in.readUTF().equals(MEMBERS);
       long era = in.readLong();
       for (String id = in.readUTF(); !id.isEmpty(); id = in.readUTF()) {
         visitor.withdrawal(id, in.readLong(), era);
@@ -121,7 +124,7 @@ final class LoadLedger implements Closeable {
       if (in.read() >= 0) {
         throw new ZipException("more follows the end");
       }
-      return new Summary(mark, era, hasDropped);
+      return new Summary(mark, hasMembers, era, hasDropped);
     } catch (EOFException | ZipException | UTFDataFormatException | IllegalArgumentException _) {
       throw new Refusal(
           entry + " is damaged; delete it, and load the last good export again, whose ids it had");
@@ -133,15 +136,16 @@ final class LoadLedger implements Closeable {
   }
 
   /** After this, the ids outlast a power cut. */
-  void commit(Ending.Mark mark) throws IOException {
-    endIds(out, mark, NO_ERA);
+  void commit(Ending.Mark mark, boolean hasMembers) throws IOException {
+    endIds(out, mark, hasMembers, NO_ERA);
     end(out, false);
   }
 
-  private static void endIds(DataOutputStream file, Ending.Mark mark, long era) throws IOException {
+  private static void endIds(DataOutputStream file, Ending.Mark mark, boolean hasMembers, long era)
+      throws IOException {
     file.writeUTF("");
     file.writeUTF(mark.name());
-    file.writeUTF("UNKNOWN");
+    file.writeUTF(hasMembers ? MEMBERS : "UNKNOWN");
     file.writeLong(era);
   }
 
@@ -171,7 +175,8 @@ final class LoadLedger implements Closeable {
               file.writeUTF(id);
             }
           };
-      endIds(file, read(entry, ids).mark(), era);
+      Summary own = read(entry, ids);
+      endIds(file, own.mark(), own.hasMembers(), era);
       for (Map.Entry<String, Long> each : withdrawn.entrySet()) {
         copy.write(each.getKey(), each.getValue());
       }

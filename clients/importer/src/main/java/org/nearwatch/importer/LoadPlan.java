@@ -187,14 +187,21 @@ final class LoadPlan implements Rows.Sink {
     }
   }
 
-  private void judgeEnding() throws InterruptedException {
+  private void judgeEnding() throws IOException, InterruptedException {
     Ending ending = file.ending();
     if (ledger != null && ending.rows() == 0) {
       doubts.add("the file may have ended early, since it has no rows", "--rows 0");
     } else if (ledger != null && ending.moreRows() != null) {
       doubts.ask(
           "the file may have ended early, since it has %s; %s".formatted(ending.moreRows(), COUNT));
-    } else if (options.isWhole || provesItsEnd()) {
+    } else if (provesItsEnd()) {
+      return;
+    } else if (!gone.isEmpty()
+        && (earlier.stream().anyMatch(EarlierExport::hadMembers) || file.text().hasGzipMembers())) {
+      doubts.ask(
+          "the file may have ended early, since it lacks %,d of the earlier listings, and the export comes as several gzip members, of which a copy can lose the last unnoticed; %s"
+              .formatted(gone.size(), COUNT));
+    } else if (options.isWhole) {
       return;
     } else if (!gone.isEmpty()) {
       mayBeCut(

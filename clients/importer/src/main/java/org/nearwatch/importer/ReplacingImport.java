@@ -98,7 +98,7 @@ final class ReplacingImport extends Import {
       }
       file.text().requireAtRest();
       if (opened != null && !isDry) {
-        opened.commit(file.ending().mark());
+        opened.commit(file.ending().mark(), file.text().hasGzipMembers());
         ledger = opened;
       }
     }

@@ -70,6 +70,10 @@ record RowLayout(
     return true;
   }
 
+  private boolean isOpen(String field) {
+    return sources.getOrDefault(field, List.of()).isEmpty() && !columns.isChosen(field);
+  }
+
   private boolean givesWords(int column) {
     return gives("text", column) || gives("keywords", column);
   }
@@ -99,6 +103,9 @@ record RowLayout(
         });
     ObjectNode rest = Json.MAPPER.createObjectNode();
     for (int column : others) {
+      if (!columns.kind.isPost()) {
+        UnusedLimits.check(names.get(column), cells.get(column), fields.has("alert"), this::isOpen);
+      }
       if (!isEmptyInATable(cells.get(column))) {
         rest.set(names.get(column), cells.get(column).json());
       }

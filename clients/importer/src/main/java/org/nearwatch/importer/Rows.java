@@ -74,6 +74,21 @@ record Rows(ColumnMapping columns, SyntaxMarks marks) {
         throws IOException, InterruptedException;
   }
 
+  private static final class RefusingDoubts implements Sink {
+    @Override
+    public void takeBad(Row row, IllegalArgumentException cause) throws Refusal {
+      if (cause instanceof UnusedLimits.Doubt) {
+        throw new Refusal(row.line(), String.valueOf(cause.getMessage()));
+      }
+    }
+
+    @Override
+    public void accept(Row row) {}
+
+    @Override
+    public void reject(long line, @Nullable String id, String cause) {}
+  }
+
   /** Reads what can be read only once, keeping it in {@code folder} unless it is a live feed. */
   void read(InputStream input, boolean isPipe, Path folder, Sink sink)
       throws IOException, InterruptedException {
@@ -104,6 +119,9 @@ record Rows(ColumnMapping columns, SyntaxMarks marks) {
     } else if (file.ending().moreRows() != null) {
       columns.note(
           "the file is one page of a longer list, since it has " + file.ending().moreRows());
+    }
+    if (columns.hasUnusedColumns()) {
+      file.rows().into(new RefusingDoubts());
     }
     text.requireAtRest();
     sink.prepare(file);

@@ -3,6 +3,7 @@ package org.nearwatch.importer;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
 import org.apache.commons.io.input.BoundedInputStream;
@@ -33,6 +34,15 @@ final class WholeGzip extends GZIPInputStream {
     boolean isGzip = (in.read() | in.read() << 8) == GZIP_MAGIC;
     in.reset();
     return isGzip ? new WholeGzip(BoundedInputStream.builder().setInputStream(in).get()) : in;
+  }
+
+  /** Whether it is gzip that would still be valid without its last part. It reads to the end. */
+  static boolean hasSeveralMembers(InputStream bytes) throws IOException {
+    try (InputStream in = unpacked(bytes)) {
+      // The inflater counts from each member's start.
+      return in instanceof WholeGzip gzip
+          && gzip.transferTo(OutputStream.nullOutputStream()) > gzip.inf.getBytesWritten();
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.nearwatch.importer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,11 +13,13 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -91,6 +94,29 @@ class LoadPlanTest {
     String array = rows(OBJECT, 0, 82).lines().collect(joining(",", "[", "]"));
     assertThat(load(array, ledger)).isZero();
     assertThat(site.posts).hasSize(82);
+  }
+
+  @Test
+  void norForAnExportOfSeveralGzipMembers() throws Exception {
+    String ledger = loadFirst(table(0, 100));
+    assertThat(site.load(packed(table(0, 99)), ledger, "--whole")).as("one member").isZero();
+    Path both = packed(table(0, 90), rows(ROW, 90, 98));
+    assertThat(site.load(both, ledger, "--whole")).isOne();
+    assertThat(site.load(both, ledger, "--rows=98")).isZero();
+
+    assertThat(site.load(packed(table(0, 90)), ledger, "--whole")).isOne();
+    assertThat(site.err.toString()).contains("several gzip members", "--rows");
+    assertThat(site.posts).hasSize(98);
+  }
+
+  private Path packed(String... members) throws IOException {
+    Path file = Files.createTempFile(folder, "export", ".gz");
+    for (String member : members) {
+      try (var out = new GZIPOutputStream(Files.newOutputStream(file, StandardOpenOption.APPEND))) {
+        out.write(member.getBytes(UTF_8));
+      }
+    }
+    return file;
   }
 
   @Test
@@ -409,7 +435,7 @@ class LoadPlanTest {
     assertThat(loadWhole(table(1, 4), option)).isZero();
     assertThat(loadWhole(table(2, 4), option)).isZero();
     try (var ledger = new LoadLedger(folder.resolve("ledger"))) {
-      ledger.commit(Ending.Mark.END_OF_ROW);
+      ledger.commit(Ending.Mark.END_OF_ROW, /* hasMembers= */ false);
       ledger.replaceEarlierLoads(0, new Export(site), 1);
     }
     site.restore(backup);

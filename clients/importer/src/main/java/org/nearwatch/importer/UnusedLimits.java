@@ -1,0 +1,106 @@
+package org.nearwatch.importer;
+
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import org.nearwatch.values.Cell;
+import org.nearwatch.values.Missing;
+import org.nearwatch.values.Typed;
+
+/**
+ * Knows the values in a search's unused columns that may limit its alerts. Without its area or its
+ * pause, a search would mail its owner about listings that were not asked for.
+ */
+final class UnusedLimits {
+  /** A row has such a value. That refuses its whole file, since the other rows may lack one. */
+  static final class Doubt extends IllegalArgumentException {
+    private static final long serialVersionUID = 1;
+
+    private Doubt(String message) {
+      super(message);
+    }
+  }
+
+  private static final String NUMBER = "[-+]?\\d++(?:\\.\\d++)?+";
+  private static final String POINT = "[(\\[]\\s*+%s[,\\s]++%1$s\\s*+[)\\]]".formatted(NUMBER);
+
+  /** GeoJSON, maps' bounds, WKT, WKB in hexadecimal, points in a row, and a box's four sides. */
+  private static final Pattern SHAPE =
+      Pattern.compile(
+          "(?i)[\"'](?:(?:multi)?polygon|envelope)[\"']"
+              + "|[\"'](?:bbox|rings|north|north_?east|_northEast|ne|top_?left|min_?lat|xmin)[\"']\\s*+:"
+              + "|\\b(?:(?:multi)?polygon|envelope|box)\\s*+[zm]*+\\s*+\\(\\s*+[-(\\d]"
+              + "|^(?:\\\\x|0x)?(?:\\p{XDigit}{8})?010[36]0000[028]0\\p{XDigit}{40}"
+              + "|%s\\s*+,\\s*+%1$s".formatted(POINT)
+              + "|lat(?:itude)?[\"']\\s*+:[^{}]*+}\\s*+,\\s*+\\{"
+              + "|^[(\\[{]?(?=.*\\.)%s(?:[,;\\s]++%1$s){3}[)\\]}]?$".formatted(NUMBER));
+
+  private static final Pattern OF_A_SHAPE =
+      Pattern.compile(
+          ".*(?:bbox|boundingbox|bounds|boundary|polygons?|polyline|geofence|viewport).*|box|shape"
+              + "|extent|north|south|(?:min|max|ne|sw|north|south)(?:east|west)?lat(?:itude)?"
+              + "|lat(?:itude)?(?:min|max|ne|sw)|ymin|miny");
+
+  private static final Pattern OF_A_DISTANCE =
+      Pattern.compile(".*(?:within|radius|distance)(?:in)?(?:kms?|kilomet(?:er|re)s|mi|miles)");
+
+  private static final String OFF =
+      "paused?|muted?|snoozed?|suspended|disabled|inactive|deactivated|stopped|archived|deleted"
+          + "|unsubscribed|cancell?ed|off";
+
+  private static final String SUBJECT =
+      "(?:is|has|send|search|(?:e?mail|push|alert|notification)s?)*+";
+
+  private static final Pattern SAYS_OFF =
+      Pattern.compile(SUBJECT + "(?:" + OFF + ")(?:at|on|until|since|flag)?");
+
+  private static final Pattern SAYS_ON =
+      Pattern.compile(
+          "(?=.)"
+              + SUBJECT
+              + "(?:active|activated|enabled?|on|live|notify|subscribed|alerting)?(?:flag)?");
+
+  private static final Pattern OF_A_STATE = Pattern.compile(".*(?:status|state|frequency|mode)");
+  private static final Pattern IS_OFF = Pattern.compile("(?i)" + OFF + "|never");
+  private static final Pattern IS_FALSE =
+      Pattern.compile("(?i)false|f|no|n|0|0\\.0|off|nein|falsch");
+
+  private UnusedLimits() {}
+
+  /**
+   * Throws a {@link Doubt} if the value may be one of a field that is still open.
+   *
+   * @param isOpen says of a field that no column gives it, and that the user has not named it
+   */
+  static void check(String name, Cell cell, boolean alerts, Predicate<String> isOpen) {
+    String text = Typed.trim(cell.text());
+    if (cell.isBlank() || Missing.isMark(text)) {
+      return;
+    }
+    String letters = ColumnMapping.lettersOf(name);
+    boolean isFalse = IS_FALSE.matcher(text).matches();
+    if (isOpen.test("area")
+        && (OF_A_SHAPE.matcher(letters).matches() || SHAPE.matcher(text).find())) {
+      throw doubt(
+          name,
+          "area",
+          "if it is a GeoJSON polygon, add --column 'area=%1$s'; give any other shape as that");
+    } else if (isOpen.test("within_m") && OF_A_DISTANCE.matcher(letters).matches()) {
+      throw doubt(name, "within_m", "give it in metres, in a column of that name");
+    } else if (!alerts || !isOpen.test("paused")) {
+      return;
+    }
+    if (SAYS_OFF.matcher(letters).matches() && !isFalse) {
+      throw doubt(name, "paused", "if it is true or false, add --column 'paused=%1$s'");
+    } else if ((SAYS_ON.matcher(letters).matches() && isFalse)
+        || (OF_A_STATE.matcher(letters).matches() && IS_OFF.matcher(text).matches())) {
+      throw doubt(
+          name, "paused", "add a column of that name, which is true for the searches that are off");
+    }
+  }
+
+  private static Doubt doubt(String name, String field, String cure) {
+    return new Doubt(
+        "%s may stand for the searches' %s; %s, or to do without, add --column %2$s="
+            .formatted(name, field, cure.formatted(name)));
+  }
+}

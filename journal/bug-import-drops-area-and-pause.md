@@ -1,0 +1,15 @@
+# An imported search lost its area or its pause
+
+**Found by** a tester of imports.
+
+**How it showed.** With the polygon in `geometry` or `geom`, or with `is_paused`, the import ended with 0, and the searches alerted for listings 500 km away, or though they were paused.
+
+**Cause.** Nothing looked at what an unused column held.
+
+**Fix.** `UnusedLimits` goes by the values. A shape in GeoJSON, WKT, WKB or a list of points, a box, a radius in another unit, or a value that says "off" in either sense refuses the file, and names the `--column` that settles it. Names alone would have refused a `geom` that is the pin, a `state` that is Ohio, and an `active` that is always true. To use such a column unasked was rejected too: `active` means the opposite of `paused`, and a shape may be the user's town.
+
+**Cost.** A file of searches with unused columns is read once more. A live feed cannot be refused, so it rejects the row.
+
+**Left.** A column in another language, such as `pausiert`, is only listed as unused.
+
+**Test.** `UnusedLimitsTest`.
