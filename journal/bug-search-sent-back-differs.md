@@ -21,8 +21,10 @@
 
 Python's integers are exact, so it needs only to know whether `data_json` is still the one that was read. That is a subclass of `str`, which survives copies and pickles. After a trip through JSON, two that disagree are refused. Java's tree has numbers that print as they were read.
 
+**A tester of the fix** found two new losses. In JavaScript, `dataJson` in place of `data` passed for a deletion if it equalled the text that was read. Only a search that `JSON.stringify` has marked is now in doubt, and that is refused. In Python, the text of any other read passed for the search's own. It now holds the very `id` object of its dict, since an equal id would not tell an earlier read of the same search.
+
 **Cost.** Python copies each match of a result to its depth. A JavaScript `resubscribe` refuses a hand-written `1e18` too.
 
 **Left.** `JSON.stringify` writes an infinity as `null`. So a `1e400` in `data` that a program has stored so counts as edited.
 
-**Tests.** The last two of `values.test.js`; `test_a_search_that_is_sent_back…`, `test_an_edit_that_could_mean_two_things…` and `test_a_reader_that_changes_a_match…` in Python; the first two of `SubscriptionTest`. All failed before.
+**Tests.** The last three of `values.test.js`; `test_a_search_that_is_sent_back…`, `test_an_edit_that_could_mean_two_things…`, `test_a_text_from_another_read…` and `test_a_reader_that_changes_a_match…` in Python; the first two of `SubscriptionTest`. All failed before, except the one of `dataJson` in JavaScript, which was not run on the first fix.

@@ -1,6 +1,7 @@
 import copy
 import json
 import os
+import pickle
 import threading
 import unittest
 import warnings
@@ -83,9 +84,9 @@ class Writes(unittest.TestCase):
 
     def resent(self, data: str, edit: Callable[[Any], object], copied: Callable[[Any], Any] = copy.deepcopy) -> str:
         """The end of what is sent for a search that was read with this data."""
-        search = copied(_json.parse(f'{{"id":"s","since":1,"data":{data}}}'))
+        search = copied(_json.parse(f'{{"id":"s1","since":1,"data":{data}}}'))
         edit(search)
-        self.client.resubscribe("s", search, key="k")
+        self.client.resubscribe("s1", search, key="k")
         return self.batches[-1].body.partition('"key":"k"')[2].removeprefix(',"data":')[:-1]
 
     def test_a_search_that_is_sent_back_has_every_edit_and_every_other_digit(self) -> None:
@@ -113,6 +114,12 @@ class Writes(unittest.TestCase):
         self.assertRaises(NearwatchError, self.resent, "1", lambda s: s.update(data_json="true"))
         self.assertRaises(NearwatchError, self.resent, "1", lambda s: s.update(data=True), saved)
         self.assertRaises(ValueError, self.resent, "1", lambda s: s.pop("data"), saved)
+
+    def test_a_text_from_another_read_is_the_callers_own(self) -> None:
+        earlier = _json.parse('{"id":"s1","since":1,"data":2}')["data_json"]
+        self.assertRaises(NearwatchError, self.resent, "1", lambda s: s.update(data_json=earlier))
+        self.assertRaises(ValueError, self.resent, "1", lambda s: (s.update(data_json=earlier), s.pop("data")))
+        self.assertEqual(self.resent("1", lambda s: s.update(data=3), lambda s: pickle.loads(pickle.dumps(s))), "3")
 
     def test_a_callback_that_would_wait_for_its_own_thread_is_told_so(self) -> None:
         raised: list[Exception] = []

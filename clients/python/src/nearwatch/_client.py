@@ -74,12 +74,7 @@ class Writes(PostWrites[T]):
 
         A field that is left out is gone, except for `owner`. So change what `read` or `subscriptions` gave.
         """
-        fields = {name: value for name, value in subscription.items() if name not in ("since", "position", "matches")}
-        has_lost_data = "since" in subscription and "data_json" in fields and "data" not in fields
-        # Unless the text is still the one that was read, either may be meant.
-        if has_lost_data and not isinstance(fields.pop("data_json"), _json.ReadText):
-            raise ValueError("this search has data_json but no data; remove both, or give both")
-        return self._write({**fields, "op": "resubscribe", "id": id, "key": _or_random(key)})
+        return self._write({**_json.sent_back(subscription, id), "op": "resubscribe", "key": _or_random(key)})
 
     def unsubscribe(self, id: str) -> T:
         return self._write({"op": "unsubscribe", "id": id})

@@ -23,10 +23,35 @@ _DEEPEST = 64
 _MAY_BE_ROUNDED = re.compile(r"[\d.]{17}|[eE][-+]?\d{3}")
 
 
-class ReadText(str):
-    """A `data_json` that the client has made. So if the `data` beside it differs, that is what the caller changed."""
+class _ReadText(str):
+    """A `data_json` that the client has made."""
 
-    __slots__ = ()
+    id: object
+    """The very string that its holder has. That tells one read from the next, and lasts through copies and pickles."""
+
+
+def _read_text(text: str, id: object) -> _ReadText:
+    marked = _ReadText(text)
+    marked.id = id
+    return marked
+
+
+def _has_text_as_read(holder: Mapping[str, Any]) -> bool:
+    """If so, and its `data` differs, that is what the caller has changed."""
+    text = holder["data_json"]
+    return isinstance(text, _ReadText) and "id" in holder and text.id is holder["id"]
+
+
+def sent_back(search: Mapping[str, Any], id: str) -> dict[str, Any]:
+    """The fields of a search that may have been read, to be written under this id."""
+    fields = {name: value for name, value in search.items() if name not in ("since", "position", "matches")}
+    if "data_json" in search and _has_text_as_read(search):
+        text = fields.pop("data_json")
+        if "data" in search:
+            fields["data_json"] = _read_text(text, id)
+    elif "data_json" in search and "since" in search and "data" not in search:
+        raise ValueError("this search has data_json but no data; remove both, or give both")
+    return {**fields, "id": id}
 
 
 class _Spelling(str):
@@ -80,7 +105,7 @@ def _keep_data(text: str, at: int, value: Any, holders: frozenset[str]) -> int:
         else:
             at = _DECODER.raw_decode(text, start)[1]
         if name == "data":
-            value["data_json"] = ReadText(text[start:at])
+            value["data_json"] = _read_text(text[start:at], value.get("id"))
         at = _skip(text, at)
     return at + 1
 
@@ -112,7 +137,7 @@ def _verbatim(write: Mapping[str, Any]) -> str:
         raise NearwatchError(400, f"data_json must be the text of one JSON value: {cause}") from None
     if "data" not in write or _is_same(write["data"], parsed):
         return text.replace("\r", " ").replace("\n", " ")
-    if not isinstance(text, ReadText):
+    if not _has_text_as_read(write):
         raise NearwatchError(400, "data and data_json differ; leave out data_json, or give the same value in both")
     spelled = _SPELLINGS.decode(text)
     rounded = [each for each in _spellings_in(spelled) if _MAY_BE_ROUNDED.search(each)]
