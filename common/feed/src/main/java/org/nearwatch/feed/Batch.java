@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.wire.WireReader;
@@ -49,7 +50,7 @@ final class Batch {
   }
 
   static boolean isSubscribe(Write write) {
-    return Records.kind(write.record(), 0) == Records.SUBSCRIBE;
+    return RecordKind.SUBSCRIBE.isAt(write.record(), 0);
   }
 
   /** {@code seen} is how far the feed was known to go before the request was first sent. */
@@ -71,15 +72,15 @@ final class Batch {
         };
     long at = in.varlong();
     SubscriptionKey key = verdict.isInFeed() && isSubscribe(write) ? readKey(in, write, at) : null;
-    byte kind = Records.kind(write.record(), 0);
+    RecordKind kind = RecordKind.of(write.record(), 0);
     Edit.Effect effect =
-        (verdict.isInFeed() && kind == Records.EDIT)
+        (verdict.isInFeed() && kind == RecordKind.EDIT)
             ? new Edit.Effect(in.bool(), in.varlong())
             : null;
-    if (verdict == Verdict.FENCED && kind == Records.CLAIM) {
+    if (verdict == Verdict.FENCED && kind == RecordKind.CLAIM) {
       return new Outcome(status, at, null).withNewestJob(in.varlong(), in.varlong());
     }
-    boolean isPlan = kind == Records.PLAN;
+    boolean isPlan = kind == RecordKind.PLAN;
     WriteFence fence = write.fence();
     boolean isEarly = status == Status.FENCED && fence != null && fence.position() > at;
     if (resent

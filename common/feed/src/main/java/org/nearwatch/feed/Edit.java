@@ -125,7 +125,7 @@ public record Edit(
       return null;
     }
     byte[] post = PostFacts.rewording(today, position, old, putAt);
-    Name id = Write.nameOf(Records.POST, Records.id(old, 0, old.length));
+    Name id = Write.nameOf(RecordKind.POST, Records.id(old, 0, old.length));
     return new Edit(readAt, id, false, 0, List.of(Removal.replaced(position, old)), post);
   }
 
@@ -140,7 +140,7 @@ public record Edit(
   }
 
   public boolean isOfSearch() {
-    return post != null && Records.kind(post, 0) != Records.POST;
+    return post != null && !RecordKind.POST.isAt(post, 0);
   }
 
   /** Whether it is a {@link #rewording}, which is no sender's write. */
@@ -159,20 +159,20 @@ public record Edit(
   }
 
   static boolean is(byte[] data, int at) {
-    return data[at] == Records.EDIT || data[at] == Records.REPOST;
+    return RecordKind.EDIT.isAt(data, at) || RecordKind.REPOST.isAt(data, at);
   }
 
   public byte[] toRecord() {
-    return toRecord(Records.EDIT);
+    return toRecord(RecordKind.EDIT);
   }
 
-  byte[] toRecord(byte kind) {
+  byte[] toRecord(RecordKind kind) {
     int bytes = 64 + (post == null ? 0 : post.length);
     for (byte[] remove : removes) {
       bytes += remove.length;
     }
     WireWriter out = new WireWriter(bytes);
-    out.u8(kind).bool(leads).varint(readAt).u8(id == null ? 0 : content == 0 ? 1 : 2);
+    out.u8(kind.code()).bool(leads).varint(readAt).u8(id == null ? 0 : content == 0 ? 1 : 2);
     if (id != null) {
       out.i64(id.key).i64(id.check);
     }
@@ -197,11 +197,11 @@ public record Edit(
     byte[] post = in.bytes();
     byte[] renewal = in.hasMore() ? in.bytes() : null;
     boolean sound = !in.hasMore() && kept >= 0 && kept <= readAt;
-    sound &= names < 2 || (names == 2 && content != 0 && data[at] == Records.EDIT);
+    sound &= names < 2 || (names == 2 && content != 0 && RecordKind.EDIT.isAt(data, at));
     sound &=
         renewal == null
             || (Renewal.is(renewal, 0, renewal.length) && Renewal.post(renewal, 0) == kept);
-    sound &= data[at] == Records.EDIT || (post.length > 0 && kept == 0);
+    sound &= RecordKind.EDIT.isAt(data, at) || (post.length > 0 && kept == 0);
     long last = 0;
     for (byte[] remove : removes) {
       Records.check(RecordKind.REMOVE, remove, 0, remove.length);
@@ -209,9 +209,10 @@ public record Edit(
       sound &= target > last && target <= readAt;
       last = target;
     }
-    if (post.length > 0 && (post[0] == Records.REVISE || post[0] == Records.UNSUBSCRIBE)) {
+    if (post.length > 0
+        && (RecordKind.REVISE.isAt(post, 0) || RecordKind.UNSUBSCRIBE.isAt(post, 0))) {
       Records.check(post, 0, post.length);
-      sound &= data[at] == Records.EDIT && kept == 0 && removes.isEmpty();
+      sound &= RecordKind.EDIT.isAt(data, at) && kept == 0 && removes.isEmpty();
       sound &= nameOfSearch(Records.target(post, 0)).equals(id);
     } else if (post.length > 0) {
       Records.check(RecordKind.POST, post, 0, post.length);
@@ -225,12 +226,16 @@ public record Edit(
 
   /** Throws {@link MalformedException} unless the bytes are a write that a log may be sent. */
   public static void checkWrite(byte[] data, int at, int length) {
-    switch (length == 0 ? 0 : data[at]) {
-      case Records.EDIT, Records.REPOST -> read(data, at, length);
-      case Records.CLAIM -> SourceClaim.read(data, at, length);
-      case Records.REMOVE, Records.NOTE, Records.REVISE ->
+    if (length == 0) {
+      throw new MalformedException("a write is empty");
+    }
+    switch (RecordKind.of(data, at)) {
+      case EDIT, REPOST -> read(data, at, length);
+      case CLAIM -> SourceClaim.read(data, at, length);
+      case REMOVE, NOTE, REVISE ->
           throw new MalformedException("only an edit can make a remove, a note or a revision");
-      default -> Records.check(data, at, length);
+      case POST, SUBSCRIBE, UNSUBSCRIBE, RESPELL, WIDEN, FILL, SLEEP, KEEP, PLAN ->
+          Records.check(data, at, length);
     }
   }
 }

@@ -1,7 +1,7 @@
 package org.nearwatch.feed;
 
 import java.util.OptionalLong;
-import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
@@ -36,7 +36,8 @@ public record SourceClaim(SourceId source, OptionalLong since, long ageMillis, l
   }
 
   public byte[] toRecord() {
-    WireWriter out = source.write(new WireWriter().u8(Records.CLAIM)).bool(since.isPresent());
+    WireWriter out =
+        source.write(new WireWriter().u8(RecordKind.CLAIM.code())).bool(since.isPresent());
     since.ifPresent(out::varint);
     return out.varint(ageMillis).varint(beganByMillis).toBytes();
   }

@@ -3,6 +3,7 @@ package org.nearwatch.feed;
 import java.security.MessageDigest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Revision;
 import org.nearwatch.core.record.SubscriptionKey;
@@ -72,7 +73,7 @@ public final class Write {
       return;
     }
     MessageDigest sha = SHA_256.get();
-    Edit.Name name = nameOf(Records.kind(record, 0), retryKey);
+    Edit.Name name = nameOf(RecordKind.of(record, 0), retryKey);
     key = name.key();
     check = name.check() | Fingerprint.check(0, Bytes.getInt(sha.digest(plainRecord), 0));
     digest = Bytes.getLong(sha.digest(content), 0) | 1;
@@ -88,9 +89,9 @@ public final class Write {
     return record;
   }
 
-  static Edit.Name nameOf(byte kind, byte[] retryKey) {
+  static Edit.Name nameOf(RecordKind kind, byte[] retryKey) {
     MessageDigest sha = SHA_256.get();
-    sha.update(kind);
+    sha.update(kind.code());
     byte[] named = sha.digest(retryKey);
     return new Edit.Name(Bytes.getLong(named, 0), Fingerprint.check(Bytes.getU16(named, 8), 0));
   }
@@ -192,7 +193,7 @@ public final class Write {
    */
   public static Write draft(
       byte[] id, byte @Nullable [] post, byte @Nullable [] retryKey, byte[] content) {
-    return of(new Draft(id, nameOf(Records.POST, id), post, 0), retryKey, content);
+    return of(new Draft(id, nameOf(RecordKind.POST, id), post, 0), retryKey, content);
   }
 
   private static Write of(Draft draft, byte @Nullable [] retryKey, byte[] content) {
@@ -204,7 +205,7 @@ public final class Write {
 
   /** The same for a write with no key, which may be a proxy's repeat. */
   public static Write keylessDraft(byte[] id, byte @Nullable [] post, byte[] content) {
-    return of(new Draft(id, nameOf(Records.POST, id), post, hashOf(content)), null, content);
+    return of(new Draft(id, nameOf(RecordKind.POST, id), post, hashOf(content)), null, content);
   }
 
   /** The same for a revision, with a key or without. */
@@ -239,13 +240,13 @@ public final class Write {
 
   /** What a post asks for if its id may be live, and otherwise null. It needs no lookup. */
   public @Nullable Draft draftOfPost() {
-    if (hasNewId || Records.kind(record, 0) != Records.POST) {
+    if (hasNewId || !RecordKind.POST.isAt(record, 0)) {
       return null;
     }
     byte[] id = Records.id(record, 0, record.length);
     return id.length == 0
         ? null
-        : new Draft(id, keyed ? new Edit.Name(key, check) : nameOf(Records.POST, id), record, 0);
+        : new Draft(id, keyed ? new Edit.Name(key, check) : nameOf(RecordKind.POST, id), record, 0);
   }
 
   /** The record that it would add to the feed: a draft's post if it has one, or else its own. */
@@ -254,10 +255,10 @@ public final class Write {
   }
 
   /** How many of them have a subject of one kind. */
-  public static int count(List<Write> writes, int kind) {
+  public static int count(List<Write> writes, RecordKind kind) {
     int count = 0;
     for (Write write : writes) {
-      count += Records.kind(write.subject(), 0) == kind ? 1 : 0;
+      count += kind.isAt(write.subject(), 0) ? 1 : 0;
     }
     return count;
   }
@@ -281,7 +282,7 @@ public final class Write {
 
   /** This draft or post, as the edit that its lookup gave. */
   public Write as(Edit edit) {
-    byte kind = Records.kind(record, 0) == Records.POST ? Records.REPOST : Records.EDIT;
+    RecordKind kind = RecordKind.POST.isAt(record, 0) ? RecordKind.REPOST : RecordKind.EDIT;
     return new Write(this, checked(edit.toRecord(kind)), check);
   }
 

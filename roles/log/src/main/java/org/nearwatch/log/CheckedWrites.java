@@ -2,7 +2,7 @@ package org.nearwatch.log;
 
 import java.util.List;
 import org.nearwatch.core.plan.PlanChange;
-import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
@@ -73,7 +73,7 @@ final class CheckedWrites {
   }
 
   private void check(byte[] data, int at, int length) {
-    if (length > 0 && Records.kind(data, at) == Records.PLAN) {
+    if (length > 0 && RecordKind.PLAN.isAt(data, at)) {
       PlanChange.fromRecord(data, at, length);
       return;
     }
@@ -81,20 +81,21 @@ final class CheckedWrites {
     boolean brings = brings(data, at, length);
     adds |= brings;
     ends |= !brings;
-    if (data[at] == Records.CLAIM || data[at] == Records.RESPELL) {
+    if (RecordKind.CLAIM.isAt(data, at) || RecordKind.RESPELL.isAt(data, at)) {
       neededLevel = WriteProtocol.FENCE_LEVEL;
     }
   }
 
   /** Whether a write brings a post or a subscription. Others end one, or keep results whole. */
   private static boolean brings(byte[] data, int at, int length) {
-    return switch (Records.kind(data, at)) {
-      case Records.POST, Records.REPOST, Records.SUBSCRIBE -> true;
-      case Records.EDIT -> {
+    return switch (RecordKind.of(data, at)) {
+      case POST, REPOST, SUBSCRIBE -> true;
+      case EDIT -> {
         byte[] post = Edit.read(data, at, length).post();
-        yield post != null && post[0] != Records.UNSUBSCRIBE;
+        yield post != null && !RecordKind.UNSUBSCRIBE.isAt(post, 0);
       }
-      default -> false;
+      case UNSUBSCRIBE, RESPELL, CLAIM, WIDEN, FILL, SLEEP, KEEP, PLAN, REMOVE, NOTE, REVISE ->
+          false;
     };
   }
 

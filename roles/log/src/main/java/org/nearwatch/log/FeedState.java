@@ -16,6 +16,7 @@ import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.BlindExpiry;
 import org.nearwatch.core.record.Fill;
 import org.nearwatch.core.record.PostFacts;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.SubscribeFacts;
@@ -346,7 +347,7 @@ final class FeedState {
       int at = in.skip(length);
       long found = keys.find(key, check, searchedAfter);
       Verdict verdict;
-      if (found == RetryKeys.ABSENT && !admits && Records.kind(data, at) == Records.SUBSCRIBE) {
+      if (found == RetryKeys.ABSENT && !admits && RecordKind.SUBSCRIBE.isAt(data, at)) {
         verdict = Verdict.REFUSED;
       } else if (found == RetryKeys.ABSENT && (spent || mayLackHead)) {
         verdict = Verdict.PASSED_OVER;
@@ -373,7 +374,7 @@ final class FeedState {
       }
       if (verdicts != null && verdict == Verdict.FENCED) {
         verdicts.u8(verdict.ordinal());
-        if (Records.kind(data, at) == Records.CLAIM) {
+        if (RecordKind.CLAIM.isAt(data, at)) {
           SourceId source = SourceClaim.read(data, at, length).source();
           verdicts.varint(epochOf(source)).varint(epochs.ageOf(source));
           // A leap may have lost the claim of a later job.
@@ -383,9 +384,9 @@ final class FeedState {
         }
       } else if (verdicts != null) {
         verdicts.u8(verdict.ordinal()).varint(positionOf(found));
-        if (Records.kind(data, at) == Records.SUBSCRIBE && verdict.isInFeed()) {
+        if (RecordKind.SUBSCRIBE.isAt(data, at) && verdict.isInFeed()) {
           verdicts.i32(keys.anchor(found)).u16(keys.lane(found));
-        } else if (Records.kind(data, at) == Records.EDIT && verdict.isInFeed()) {
+        } else if (RecordKind.EDIT.isAt(data, at) && verdict.isInFeed()) {
           verdicts.bool(recent.changed(found)).varint(positionOfPost(recent.old(found)));
         }
       }
@@ -464,21 +465,21 @@ final class FeedState {
       int length,
       Set<Integer> closed,
       Effects effects) {
-    return switch (Records.kind(data, at)) {
-      case Records.POST -> storedIf(storePost(key, check, digest, data, at, length));
-      case Records.PLAN -> storedIf(storePlan(key, check, data, at, length, effects));
-      case Records.EDIT -> storeEdit(key, check, digest, Edit.read(data, at, length));
-      case Records.REPOST -> storeRepost(key, check, digest, Edit.read(data, at, length));
-      case Records.CLAIM -> storeClaim(key, check, digest, SourceClaim.read(data, at, length));
-      case Records.WIDEN, Records.FILL, Records.SLEEP, Records.KEEP ->
-          storeRefill(key, check, data, at, length);
-      case Records.RESPELL ->
+    return switch (RecordKind.of(data, at)) {
+      case POST -> storedIf(storePost(key, check, digest, data, at, length));
+      case PLAN -> storedIf(storePlan(key, check, data, at, length, effects));
+      case EDIT -> storeEdit(key, check, digest, Edit.read(data, at, length));
+      case REPOST -> storeRepost(key, check, digest, Edit.read(data, at, length));
+      case CLAIM -> storeClaim(key, check, digest, SourceClaim.read(data, at, length));
+      case WIDEN, FILL, SLEEP, KEEP -> storeRefill(key, check, data, at, length);
+      case RESPELL ->
           storedIf(!plan.hasStore() && storeStamped(key, check, digest, data, at, length, closed));
-      case Records.SUBSCRIBE ->
+      case SUBSCRIBE ->
           SubscribeFacts.expiresAtMillis(data, at) == SubscribeFacts.PASSED
               ? Verdict.EXPIRED
               : storedIf(storeStamped(key, check, digest, data, at, length, closed));
-      default ->
+      case REMOVE, NOTE, REVISE -> throw RecordKind.of(data, at).outOfPlace();
+      case UNSUBSCRIBE ->
           storedIf(
               !BlindExpiry.is(data, at, length)
                   && storeStamped(key, check, digest, data, at, length, closed));
@@ -585,7 +586,7 @@ final class FeedState {
     if (!plan.hasStore() || !plan.groups().containsKey(Records.group(data, at))) {
       return Verdict.REJECTED;
     }
-    if (Records.kind(data, at) != Records.FILL) {
+    if (!RecordKind.FILL.isAt(data, at)) {
       append(key, check, 0, 0, 0, data, at, length);
       return Verdict.STORED;
     }
@@ -683,7 +684,7 @@ final class FeedState {
     if (plan.lanes().isEmpty()) {
       return false;
     }
-    boolean subscribes = Records.kind(data, at) == Records.SUBSCRIBE;
+    boolean subscribes = RecordKind.SUBSCRIBE.isAt(data, at);
     if (subscribes && SubscribeFacts.needsStore(data, at) != plan.hasStore()) {
       return false;
     }

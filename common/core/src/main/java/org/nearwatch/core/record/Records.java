@@ -36,25 +36,12 @@ import org.nearwatch.core.wire.WireWriter;
  * <p>The accessors take the record's offset, and trust a record that {@link #check} has passed.
  */
 public final class Records {
-  // The codes, for callers that do not go by RecordKind yet.
-  public static final byte POST = 1;
-  public static final byte SUBSCRIBE = 2;
-  public static final byte UNSUBSCRIBE = 3;
-  public static final byte PLAN = 4;
-  public static final byte REMOVE = 5;
-  public static final byte WIDEN = 6;
-  public static final byte FILL = 7;
-  public static final byte NOTE = 8;
-  public static final byte EDIT = 9;
-  public static final byte CLAIM = 10;
-  public static final byte REPOST = 11;
-  public static final byte RESPELL = 12;
-  public static final byte REVISE = 13;
-  public static final byte SLEEP = 14;
-  public static final byte KEEP = 15;
+  // For callers that do not name RecordKind yet.
+  public static final RecordKind POST = RecordKind.POST;
+  public static final RecordKind REMOVE = RecordKind.REMOVE;
 
-  public static byte kind(byte[] data, int at) {
-    return (byte) (data[at] & ~RecordKind.HAS_FACTS);
+  public static RecordKind kind(byte[] data, int at) {
+    return RecordKind.of(data, at);
   }
 
   /** From this format level a feed may have a {@link RecordKind#RESPELL}. */

@@ -1,7 +1,7 @@
 package org.nearwatch.gateway.share;
 
 import java.util.List;
-import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.feed.Write;
 
 /** What a request is for. A caller has an account for each, so its posts pass its own surge. */
@@ -16,9 +16,9 @@ enum Purpose {
   static Purpose of(List<Write> writes) {
     if (Write.countSearches(writes) > 0) {
       return SUBSCRIBING;
-    } else if (Write.count(writes, Records.POST) > 0) {
+    } else if (Write.count(writes, RecordKind.POST) > 0) {
       return POSTING;
     }
-    return Write.count(writes, Records.EDIT) > 1 ? WITHDRAWING : FREE;
+    return Write.count(writes, RecordKind.EDIT) > 1 ? WITHDRAWING : FREE;
   }
 }
