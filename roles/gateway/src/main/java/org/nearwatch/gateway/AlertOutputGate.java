@@ -71,12 +71,17 @@ final class AlertOutputGate {
   private double narrowRoom;
   private int gateways = 1;
   private long refusals;
+  private long reviewedAtMillis;
+
+  /** The charges' clock. It stands still while no store node gives an estimate. */
+  private long heardMillis;
 
   AlertOutputGate(Env env, ClusterSpec cluster) {
     loop = env.loop();
     limit = cluster.settings().get(Setting.ALERT_OUTPUT_LIMIT);
     sampler = new PostSampler(env, cluster.logAddresses(), RoleHeap.bytes(Role.GATEWAY));
     sample = sampler.sample();
+    reviewedAtMillis = loop.nowMillis();
     estimates.note(loop.nowMillis(), 0, Math::min);
   }
 
@@ -94,6 +99,8 @@ final class AlertOutputGate {
             .average()
             .orElse(estimated);
     estimates.note(loop.nowMillis(), estimated, Math::min);
+    heardMillis += stores.isEmpty() ? 0 : loop.nowMillis() - reviewedAtMillis;
+    reviewedAtMillis = loop.nowMillis();
     charge(0, 0);
     broadRoom = (limit - estimated) / gateways - broadCharges.values().sum();
     double lasting = estimates.values().min().orElseThrow();
@@ -135,8 +142,8 @@ final class AlertOutputGate {
   }
 
   private void charge(double broad, double narrow) {
-    broadCharges.note(loop.nowMillis(), broad, Double::sum);
-    narrowCharges.note(loop.nowMillis(), narrow, Double::sum);
+    broadCharges.note(heardMillis, broad, Double::sum);
+    narrowCharges.note(heardMillis, narrow, Double::sum);
     broadRoom -= broad;
     narrowRoom -= narrow;
   }

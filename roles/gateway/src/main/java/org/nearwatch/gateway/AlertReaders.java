@@ -43,6 +43,7 @@ public final class AlertReaders {
     trimmed = kept > leaptTo ? kept : 0;
     oldest = Math.max(Math.max(kept, leaptTo), horizon(plan, roster));
     feedEnd = end;
+    clients.forEach(client -> client.feedTrimmed(trimmed));
   }
 
   /** Before this, no holder of some shard knows what the searches were. One that is down may. */

@@ -126,7 +126,7 @@ final class RoomGate {
   private List<List<Limit>> matcherLimits = List.of();
 
   /** They bind only searches that alert. */
-  private List<Limit> storeLimits = List.of();
+  private final StoreRoom storeRoom = new StoreRoom();
 
   private Plan plan = Plan.EMPTY;
 
@@ -182,7 +182,7 @@ final class RoomGate {
     if (routers != null) {
       limits.add(routers.limit());
     }
-    storeLimits = RoomSurvey.stores(plan, roster);
+    storeRoom.review(plan, roster, firstFeedEnd);
     // Any subscribe may have gone to a group that takes them although nobody counts it.
     if (Set.copyOf(closed).containsAll(sizes.uncounted())) {
       var seen = answered.headMap(counted, true).values();
@@ -215,7 +215,15 @@ final class RoomGate {
               + " nothing was stored",
           null);
     }
-    List<Limit> exceeded = exceededBy(charged.plus(price), price);
+    if (price.store > 0 && storeRoom.isUnknown()) {
+      return new Refusal(
+          "this gateway has yet to hear from the store nodes how much room they have for searches"
+              + " that alert; nothing was stored",
+          null);
+    }
+    Price owed = charged.plus(price);
+    owed = new Price(owed.heap, owed.disk, owed.router, storeRoom.charged() + price.store);
+    List<Limit> exceeded = exceededBy(owed, price);
     if (exceeded.isEmpty()) {
       return null;
     }
@@ -260,7 +268,9 @@ final class RoomGate {
       return done;
     }
     charged = charged.plus(price);
+    storeRoom.charge(price.store);
     return outcomes -> {
+      storeRoom.onAnswered(price.store, feedEnd.getAsLong());
       answered.merge(feedEnd.getAsLong(), price, Price::plus);
       done.accept(outcomes);
     };
@@ -287,7 +297,7 @@ final class RoomGate {
    */
   private List<Limit> exceededBy(Price price, Price own) {
     for (Limit limit :
-        own.store == 0 ? limits : Stream.concat(limits.stream(), storeLimits.stream()).toList()) {
+        own.store == 0 ? limits : Stream.concat(limits.stream(), storeRoom.limits().stream()).toList()) {
       if (exceeds(price, limit)) {
         return List.of(limit);
       }

@@ -102,7 +102,7 @@ record RoomSurvey(double used, List<Limit> limits) {
         .toList();
   }
 
-  private static Map<String, NodeStatus> saying(Role role, Plan plan, Roster roster) {
+  static Map<String, NodeStatus> saying(Role role, Plan plan, Roster roster) {
     Map<String, NodeStatus> nodes = new TreeMap<>();
     for (Member member : plan.withRole(role)) {
       Roster.Sighting sighting = roster.get(member.name());

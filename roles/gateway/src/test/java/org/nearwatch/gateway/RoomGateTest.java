@@ -37,6 +37,7 @@ class RoomGateTest {
   private static final Price ONE = Price.of(List.of(SUBSCRIBE));
   private static final Price THOUSAND = Price.of(Collections.nCopies(1000, SUBSCRIBE));
   private static final NodeSpec ROUTER = node("router-1", Role.ROUTER, "r");
+  private static final NodeSpec STORE = node("store-0", Role.STORE, "s");
 
   private final RoomGate gate = new RoomGate();
   private final Roster roster = Roster.empty();
@@ -288,12 +289,8 @@ class RoomGateTest {
 
   @Test
   void aStoreNodesFullHeapStopsOnlyTheSearchesThatAlert() {
-    NodeSpec store = node("store-0", Role.STORE, "s");
-    steps.add(new Step.PutMember(new Member(store, false)));
-    steps.add(new Step.FoundStore(List.of(List.of(store.name()))));
-    cluster(6, i -> "host-" + i, 1);
-    hear(new NodeStatus.Builder(store).figure(Signal.ROOM_LEFT_BYTES, 1000), 0);
-    report(100, MB, AMPLE, 0, AMPLE);
+    clusterWithStore();
+    hearStore(100, 1000, 0);
     var small = new RoomGate.Price(1, 1, 1, 600);
 
     assertThat(gate.refusal(small)).isNull();
@@ -303,6 +300,40 @@ class RoomGateTest {
     assertThat(gate.refusal(new RoomGate.Price(1, 1, 1, 2000)).reason())
         .contains("the heap of store-0 is full");
     assertThat(whyRefuse(ONE)).isNull();
+  }
+
+  @Test
+  void theStoresRoomIsGivenOutOnlyOnceWhileItIsDownLoadingOrBehind() {
+    clusterWithStore();
+    var small = new RoomGate.Price(1, 1, 1, 600);
+    hearStore(99, 1000, 60_000);
+    assertThat(whyRefuse(small)).contains("yet to hear from the store nodes");
+    hearStore(100, 1000, 0);
+    gate.charge(small, () -> 150, _ -> {}).accept("answered");
+    report(200, MB, AMPLE, 0, AMPLE);
+    assertThat(whyRefuse(small)).as("behind").contains("too fast");
+
+    hearStore(100, 1000, 60_000);
+    assertThat(whyRefuse(small)).as("down").contains("too fast");
+    hear(new NodeStatus.Builder(STORE).ready(true).position(200), 0);
+    review();
+    assertThat(whyRefuse(small)).as("loading").contains("too fast");
+
+    hearStore(200, 700, 0);
+    assertThat(whyRefuse(small)).isNull();
+  }
+
+  private void clusterWithStore() {
+    steps.add(new Step.PutMember(new Member(STORE, false)));
+    steps.add(new Step.FoundStore(List.of(List.of(STORE.name()))));
+    cluster(6, i -> "host-" + i, 1);
+    report(100, MB, AMPLE, 0, AMPLE);
+  }
+
+  private void hearStore(long position, long leftBytes, int ageMillis) {
+    var status = new NodeStatus.Builder(STORE).ready(true).position(position);
+    hear(status.figure(Signal.SHARDS, 1).figure(Signal.ROOM_LEFT_BYTES, leftBytes), ageMillis);
+    review();
   }
 
   private void cluster(int count, IntFunction<String> host, int gateways) {

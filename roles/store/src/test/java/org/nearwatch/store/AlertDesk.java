@@ -24,6 +24,9 @@ final class AlertDesk {
 
   record Sent(long post, long search) {}
 
+  /** What the gateway has heard of the log. */
+  long trimmed;
+
   private final Rig rig;
   private final Env gateway;
   private final AlertClient client;
@@ -39,6 +42,7 @@ final class AlertDesk {
             () -> {
               client.follow(rig.plan());
               client.feedEnded(rig.committed);
+              client.feedTrimmed(trimmed);
             });
   }
 
@@ -81,6 +85,9 @@ final class AlertDesk {
     final long after;
     final List<Sent> sent = new ArrayList<>();
     long progress;
+
+    /** Of the posts and the data that it has been sent. */
+    long bytes;
 
     /** What it was told to go on from, or 0. */
     long oldest;
@@ -126,6 +133,8 @@ final class AlertDesk {
     @Override
     public void alerts(List<AlertFrame.Event> events, Runnable taken) {
       for (AlertFrame.Event event : events) {
+        bytes += event.post().length;
+        event.alerts().forEach(each -> bytes += each.data().length);
         event.alerts().forEach(each -> sent.add(new Sent(event.position(), each.key().position())));
       }
       unread.add(taken);

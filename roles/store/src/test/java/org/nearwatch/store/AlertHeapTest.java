@@ -1,5 +1,7 @@
 package org.nearwatch.store;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.nearwatch.store.AlertDesk.ALERTING;
@@ -96,6 +98,47 @@ class AlertHeapTest {
       assertThat(reader.sent).hasSize((int) owed);
       assertThat(reader.sent.stream().distinct().count()).isEqualTo(owed);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 60_000})
+  void aStalledReaderOfManyShardsCostsItsGatewayLittleAndThenMissesNothing(int postBytes) {
+    start(48, "a");
+    subscribe(480, 1000);
+    AlertDesk.Reader reader = desk.readAllAfter(rig.committed);
+    reader.setStalled(true);
+    var post = new Write(Records.post(0, 0, "red".getBytes(UTF_8), new byte[postBytes]), null);
+    List<Sent> owed = new ArrayList<>();
+    rig.log.append(Collections.nCopies(8, post)).forEach(each -> owed.addAll(owed(each.position())));
+    rig.world.runFor(3000);
+
+    assertThat(reader.sent).as("those that are parsed").hasSizeLessThan(200);
+    rig.machine("s0").setPaused(true);
+    reader.setStalled(false);
+    rig.world.runFor(500);
+    assertThat(reader.bytes).as("all that the gateway had").isBetween(500_000L, 2L << 20);
+
+    rig.machine("s0").setPaused(false);
+    reader.awaitEnd();
+    assertThat(reader.sent).containsExactlyInAnyOrderElementsOf(owed);
+  }
+
+  @Test
+  void oneThatTheTrimmingOvertakesIsEnded() {
+    start(Rig.SHARDS, "a");
+    subscribe(400, 4000);
+    AlertDesk.Reader reader = desk.readAllAfter(rig.committed);
+    reader.setStalled(true);
+    long first = desk.post("red");
+    long second = desk.post("red");
+    desk.trimmed = first - 1;
+    rig.world.runFor(3000);
+    assertThat(reader.oldest).isZero();
+
+    desk.trimmed = second;
+    rig.world.runFor(200);
+
+    assertThat(reader.oldest).isEqualTo(second);
   }
 
   private List<Sent> owed(long post) {

@@ -75,6 +75,21 @@ class AlertOutputTest {
   }
 
   @Test
+  void theRoomIsGivenOutOnlyOnceWhileTheStoreIsDown() {
+    assertThat(subscribe(bazaar.gateway, "rug")).isNotNull();
+    postLamps();
+    bazaar.world.runFor(10_000);
+    bazaar.cluster.all(Role.STORE).forEach(store -> bazaar.cluster.machine(store).kill());
+
+    for (int round = 0; round < 4; round++) {
+      subscribeUntilRefused("lamp", 2 * ROOM);
+      bazaar.world.runFor(12_000);
+    }
+
+    assertThat(taken).hasSizeBetween(1, ROOM * 5 / 4 / bazaar.cluster.all(Role.GATEWAY).size());
+  }
+
+  @Test
   void manyNarrowSearchesKeepToTheLimit() {
     int room = 25 * ROOM;
     assertThat(subscribe(bazaar.gateway, "rug")).isNotNull();

@@ -21,7 +21,7 @@ public final class AlertClient {
     static final Outlook IDLE = new Outlook(Long.MAX_VALUE, -1);
   }
 
-  /** A stream's window takes twice its bytes once it has been read, and one frame is rendered. */
+  /** A stream's {@link Backlog}, and the frames that are parsed and rendered. */
   private static final int STREAM_BYTES = 2 * AlertStream.WINDOW_BYTES;
 
   private static final int HEAP_PART = 8;
@@ -37,6 +37,7 @@ public final class AlertClient {
   private LongPredicate rest = _ -> false;
   private Plan plan = Plan.EMPTY;
   private long feedEnd;
+  private volatile long trimmed;
   private volatile Outlook outlook = Outlook.IDLE;
 
   /**
@@ -65,6 +66,15 @@ public final class AlertClient {
       stalled = line.stalledMillis() > STALLED_MILLIS ? line.shard() : stalled;
     }
     outlook = new Outlook(hindmost, stalled);
+  }
+
+  /** Most log nodes are up, and none has the feed up to here. Safe on any thread. */
+  public void feedTrimmed(long position) {
+    trimmed = position;
+  }
+
+  long trimmed() {
+    return trimmed;
   }
 
   /** Safe on any thread. */

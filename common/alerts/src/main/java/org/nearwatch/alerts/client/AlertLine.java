@@ -43,6 +43,9 @@ final class AlertLine implements LinkHandler {
 
   private int credit;
 
+  /** Of a frame for which the stream still has no room, or 0. */
+  private int refusedBytes;
+
   /** Since when it has been owed something and got nothing, from any copy and from this one. */
   private long owedSinceMillis;
 
@@ -78,9 +81,14 @@ final class AlertLine implements LinkHandler {
     return env.loop().nowMillis() - owedSinceMillis;
   }
 
+  boolean waitsForReader() {
+    return refusedBytes > 0 || (credit <= 0 && heldBytes > windowBytes / 2);
+  }
+
   void review(Plan plan, long feedEnd) {
     long now = env.loop().nowMillis();
-    if (isAnswered && (complete() >= feedEnd || (credit <= 0 && heldBytes > windowBytes / 2))) {
+    refusedBytes = stream.hasRoomFor(refusedBytes) ? 0 : refusedBytes;
+    if (isAnswered && (complete() >= feedEnd || waitsForReader())) {
       owedSinceMillis = now;
       triedSinceMillis = now;
     } else if (link != null && now - triedSinceMillis >= patienceMillis) {
@@ -90,7 +98,7 @@ final class AlertLine implements LinkHandler {
     List<String> holders = plan.shards().get(shard).stores();
     // The longer no copy has served it, the less often it calls.
     long pauseMillis = Math.min(stalledMillis() / 4, PATIENCE_MILLIS / 2);
-    if (link == null && !holders.isEmpty() && now - calledAtMillis >= pauseMillis) {
+    if (link == null && refusedBytes == 0 && !holders.isEmpty() && now - calledAtMillis >= pauseMillis) {
       calledAtMillis = now;
       Address store = plan.nodes(holders).get(Math.floorMod(turn++, holders.size())).address();
       link = env.network().connect(store, AlertProtocol.SERVICE, this);
@@ -128,8 +136,14 @@ final class AlertLine implements LinkHandler {
       stream.endIfTrimmedPast(complete());
       return;
     }
-    List<AlertFrame.Event> events = new ArrayList<>();
-    AlertPlace through = AlertFrame.read(in, events);
+    AlertPlace through = AlertPlace.read(in);
+    if (in.hasMore() && !stream.hasRoomFor(bytes)) {
+      // Each line may overshoot its credit by a long post. It asks the same copy again later.
+      close();
+      turn--;
+      refusedBytes = bytes;
+      return;
+    }
     if (through.compareTo(place) > 0) {
       owedSinceMillis = env.loop().nowMillis();
       triedSinceMillis = owedSinceMillis;
@@ -140,7 +154,7 @@ final class AlertLine implements LinkHandler {
     credit -= bytes;
     heldBytes += bytes;
     stream.take(
-        events,
+        in,
         () -> {
           heldBytes -= bytes;
           grant();

@@ -1,5 +1,7 @@
 package org.nearwatch.alerts.client;
 
+import org.nearwatch.core.wire.MalformedException;
+import org.nearwatch.core.wire.WireReader;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -41,8 +43,7 @@ public final class AlertStream {
   private final Loop.Timer timer;
   private final long openedAtMillis;
 
-  /** What came before the last line had answered. */
-  private final List<Runnable> early = new ArrayList<>();
+  private final Backlog backlog = new Backlog();
 
   private long known;
   private long progressAtMillis = Long.MIN_VALUE / 2;
@@ -78,6 +79,9 @@ public final class AlertStream {
     if (known < plan.losses().leaptTo()) {
       gone(plan.losses().leaptTo());
       return;
+    } else if (isOvertaken(client.trimmed())) {
+      gone(client.trimmed());
+      return;
     }
     lines.forEach(line -> line.review(plan, client.feedEnd()));
     if (isStarted) {
@@ -89,21 +93,46 @@ public final class AlertStream {
     }
   }
 
-  void take(List<AlertFrame.Event> events, Runnable taken) {
-    if (events.isEmpty()) {
-      taken.run();
-    } else if (isStarted) {
-      sink.alerts(events, taken);
+  boolean hasRoomFor(int frameBytes) {
+    return backlog.hasRoomFor(frameBytes);
+  }
+
+  /** Takes a frame's events as they came. */
+  void take(WireReader events, Runnable taken) {
+    if (events.hasMore()) {
+      backlog.add(events.remaining(), next -> hand(events, taken, next));
     } else {
-      early.add(() -> sink.alerts(events, taken));
+      taken.run();
     }
     if (!isStarted && lines.stream().allMatch(AlertLine::isAnswered)) {
       isStarted = true;
       sink.started(this);
-      sendProgress();
-      early.forEach(Runnable::run);
-      early.clear();
+      progressAtMillis = loop.nowMillis();
+      sink.progress(known, () -> {});
+      backlog.open();
     }
+  }
+
+  private void hand(WireReader bytes, Runnable taken, Runnable next) {
+    List<AlertFrame.Event> events = new ArrayList<>();
+    try {
+      AlertFrame.readEvents(bytes, events);
+    } catch (MalformedException e) {
+      refuse("a store node sent alerts that cannot be read: " + e.getMessage());
+      return;
+    }
+    sink.alerts(
+        events,
+        () -> {
+          next.run();
+          taken.run();
+        });
+  }
+
+  /** Whether the log has trimmed what it is owed, while it waits for its reader. */
+  private boolean isOvertaken(long trimmed) {
+    return (unreadProgress >= MOST_UNREAD_PROGRESS && known < trimmed)
+        || lines.stream().anyMatch(line -> line.waitsForReader() && line.complete() < trimmed);
   }
 
   /** It stays within what the log has told this gateway, whose run is then known without asking. */
@@ -124,7 +153,8 @@ public final class AlertStream {
   private void sendProgress() {
     progressAtMillis = loop.nowMillis();
     unreadProgress++;
-    sink.progress(known, () -> unreadProgress--);
+    long position = known;
+    backlog.add(0, _ -> sink.progress(position, () -> unreadProgress--));
   }
 
   /** A copy could not get the feed after a position. Unless that is gone, its line asks again. */
@@ -150,6 +180,7 @@ public final class AlertStream {
     if (!isClosed) {
       isClosed = true;
       timer.cancel();
+      backlog.close();
       lines.forEach(AlertLine::close);
       client.closed(this);
     }

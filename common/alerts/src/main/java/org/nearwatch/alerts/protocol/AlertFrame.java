@@ -49,22 +49,55 @@ public final class AlertFrame {
     return events.length;
   }
 
+  /** Where about so many of its bytes after a place end. They have at least one alert. */
+  public AlertPlace endWithin(AlertPlace after, long mostBytes) {
+    long bytes = 0;
+    for (WireReader in = new WireReader(events); events.length > mostBytes && in.hasMore(); ) {
+      int head = in.offset();
+      long position = skipHead(in);
+      int headBytes = in.offset() - head;
+      for (int left = in.i32(); left > 0; left--) {
+        int from = in.offset();
+        long search = Alert.skip(in);
+        if (after.precedes(position, search)) {
+          bytes += headBytes + in.offset() - from;
+          headBytes = 0;
+          if (bytes >= mostBytes && in.hasMore()) {
+            return new AlertPlace(position, search);
+          }
+        }
+      }
+    }
+    return through;
+  }
+
+  /** Passes over an event up to its count, and gives its position. */
+  private static long skipHead(WireReader in) {
+    long position = in.varlong();
+    var _ = in.section();
+    var _ = in.varlong();
+    var _ = in.section();
+    return position;
+  }
+
   /** Writes a message with the alerts that a reader of a part lacks, if it stands at a place. */
   public WireWriter write(WireWriter out, AlertPlace after, Part part) {
-    through.write(out.u8(AlertProtocol.Kind.FRAME.ordinal()));
+    return write(out, after, through, part);
+  }
+
+  /** The same, as far as another place within it. */
+  public WireWriter write(WireWriter out, AlertPlace after, AlertPlace end, Part part) {
+    end.write(out.u8(AlertProtocol.Kind.FRAME.ordinal()));
     for (WireReader in = new WireReader(events); in.hasMore(); ) {
       int head = in.offset();
-      long position = in.varlong();
-      var _ = in.section();
-      var _ = in.varlong();
-      var _ = in.section();
+      long position = skipHead(in);
       int begin = out.size();
       int countAt = out.raw(events, head, in.offset() - head).reserve(Integer.BYTES);
       int count = 0;
       for (int left = in.i32(); left > 0; left--) {
         int from = in.offset();
         long search = Alert.skip(in);
-        if (after.precedes(position, search) && part.has(search)) {
+        if (after.precedes(position, search) && !end.precedes(position, search) && part.has(search)) {
           out.raw(events, from, in.offset() - from);
           count++;
         }
@@ -78,6 +111,12 @@ public final class AlertFrame {
   /** Reads what follows the kind of message into a list, and gives the place that it leads to. */
   public static AlertPlace read(WireReader in, List<Event> into) {
     AlertPlace through = AlertPlace.read(in);
+    readEvents(in, into);
+    return through;
+  }
+
+  /** The same for what follows the place. */
+  public static void readEvents(WireReader in, List<Event> into) {
     while (in.hasMore()) {
       var event = new Event(in.varlong(), in.bytes(), in.varlong(), in.bytes(), new ArrayList<>());
       Records.check(RecordKind.POST, event.post, 0, event.post.length);
@@ -90,7 +129,6 @@ public final class AlertFrame {
       }
       into.add(event);
     }
-    return through;
   }
 
   /** Makes one frame after another. */

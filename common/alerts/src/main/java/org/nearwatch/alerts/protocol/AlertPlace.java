@@ -35,7 +35,7 @@ public record AlertPlace(long post, long search) implements Comparable<AlertPlac
     return out.varint(post).varint(search == ALL ? 0 : search);
   }
 
-  static AlertPlace read(WireReader in) {
+  public static AlertPlace read(WireReader in) {
     long post = in.varlong();
     long search = in.varlong();
     if (search < 0 || post < search) {

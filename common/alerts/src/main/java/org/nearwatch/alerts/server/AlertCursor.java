@@ -37,9 +37,10 @@ final class AlertCursor {
   boolean takeFrom(AlertPass pass, WireWriter scratch) {
     AlertFrame frame = isAnswered || !pass.hasHeard() ? pass.after(place) : AlertFrame.empty(place);
     if (frame != null) {
-      link.send(frame.write(scratch.clear(), place, part));
+      AlertPlace end = frame.endWithin(place, credit);
+      link.send(frame.write(scratch.clear(), place, end, part));
       credit -= scratch.size();
-      place = frame.through();
+      place = end;
       isAnswered = true;
     }
     return frame != null;

@@ -1,5 +1,7 @@
 package org.nearwatch.alerts.index;
 
+import java.util.stream.IntStream;
+import static java.util.stream.Collectors.joining;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -137,6 +139,43 @@ class AlertFinderTest {
       assertThat(candidates).hasSize(price == 3 || price == 4 ? 1 : 0);
       assertThat(reasons(post("", price))).hasSameSizeAs(candidates);
     }
+  }
+
+  @Test
+  void aPostWithManyOfEachSearchsTermsHoldsFewCandidatesForEach() {
+    String words = IntStream.range(0, 30).mapToObj(i -> "w" + i).collect(joining("\n"));
+    for (long position = 1; position <= 1000; position++) {
+      index.add(position, search(new Circle(0, 0, 1), words, new Where(), 0));
+    }
+    index.settle();
+    byte[] post = post(words.replace('\n', ' '), 1);
+    List<AlertSearch> candidates = new ArrayList<>();
+
+    var walk = new SearchTree.TreeWalk();
+    index.collect(new JudgedPost().termsOf(post), 0, 0, walk, Integer.MAX_VALUE, candidates);
+
+    assertThat(candidates).hasSizeBetween(1000, 2000);
+    assertThat(find(List.of(post))).hasSize(1000).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aFinderThatMayHoldFewStopsBeforeAPostWithManyAndLosesNothing() {
+    for (long position = 1; position <= 1000; position++) {
+      index.add(position, search(new Circle(0, 0, 1), position > 1 ? "bike" : "lamp", new Where(), 0));
+    }
+    var place = AlertPlace.after(FIRST_POST - 1);
+    var finder = new AlertFinder(index, place);
+    finder.add(tick(List.of(post("lamp", 1), post("bike", 1))));
+    List<Found> found = new ArrayList<>();
+
+    place = read(finder.next(1000, 100), place, found);
+    assertThat(finder.isCrowded()).isTrue();
+    assertThat(place).isEqualTo(AlertPlace.after(FIRST_POST));
+    while (!finder.isDone()) {
+      place = read(finder.next(1000, Integer.MAX_VALUE), place, found);
+    }
+
+    assertThat(found).hasSize(1000).doesNotHaveDuplicates();
   }
 
   @Test
