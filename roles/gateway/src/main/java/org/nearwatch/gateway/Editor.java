@@ -24,6 +24,7 @@ import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Clocks;
+import org.nearwatch.core.cluster.TimeOfDay;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.record.PostFacts;
@@ -96,6 +97,7 @@ final class Editor {
   private final LongSupplier feedEnd;
   private final Supplier<Plan> plan;
   private final PostSpeller speller;
+  private final TimeOfDay time;
   private final SilentShards silent;
   private final LongPredicate mayBeAbandoned;
   private long racesLost;
@@ -111,6 +113,7 @@ final class Editor {
       LongSupplier feedEnd,
       Supplier<Plan> plan,
       PostSpeller speller,
+      TimeOfDay time,
       LongPredicate mayBeAbandoned) {
     this.loop = loop;
     this.store = store;
@@ -118,6 +121,7 @@ final class Editor {
     this.feedEnd = feedEnd;
     this.plan = plan;
     this.speller = speller;
+    this.time = time;
     silent = new SilentShards(store, shardOf);
     this.mayBeAbandoned = mayBeAbandoned;
   }
@@ -174,7 +178,10 @@ final class Editor {
   private Edit edit(
       Write.Draft draft, List<Stored> live, long readAt, boolean leads, long beganMillis) {
     byte[] post = draft.post();
-    if (post == null || live.size() != 1 || StandIn.is(live.getFirst().record())) {
+    if (post == null
+        || live.size() != 1
+        || StandIn.is(live.getFirst().record())
+        || haveLapsed(live)) {
       return replace(draft, live, readAt, leads);
     }
     Stored old = live.getFirst();
@@ -187,7 +194,8 @@ final class Editor {
         && (isEqual ? shortens : differInExpiryAlone(post, old.record()))) {
       // Matchers never hear of a renewal, so a record of theirs must not outlast its post.
       byte[] next = PostFacts.succeeding(post, old.position(), old.record());
-      return new Edit(readAt, draft.name(), leads, 0, List.of(remove(old, post)), next);
+      return new Edit(
+          readAt, draft.name(), leads, 0, List.of(replaced(old.position(), old.record())), next);
     } else if (!isEqual) {
       return replace(draft, live, readAt, leads);
     }
@@ -216,30 +224,53 @@ final class Editor {
     return SubscribeFacts.of(version, Revision.searchAt(version, 0)).owner();
   }
 
-  /** Ends the live posts, even an equal one. */
-  private Edit replace(Write.Draft draft, List<Stored> live, long readAt, boolean leads) {
-    byte[] post = draft.post();
-    post = (post == null || live.isEmpty()) ? post : PostFacts.replacing(post);
-    return new Edit(
-        readAt,
-        draft.name(),
-        leads,
-        0,
-        live.stream().map(old -> remove(old, draft.post())).toList(),
-        post);
+  /**
+   * Whether an id's posts should all have been swept by now, as after an outage. A post that
+   * follows them is new, just as if they had been.
+   */
+  private boolean haveLapsed(List<Stored> live) {
+    for (Stored each : live) {
+      long expiry = PostFacts.expiresAtMillis(each.record(), 0);
+      if (expiry == PostFacts.UNKNOWN
+          || expiry > time.presumedMillis() - PostFacts.OVERDUE_MILLIS) {
+        return false;
+      }
+    }
+    return !live.isEmpty() && plan.get().level() >= Records.SEARCH_LEVEL;
   }
 
-  /** {@code next} is null for a withdrawal. */
-  private byte[] remove(Stored old, byte @Nullable [] next) {
-    if (next == null) {
-      return Removal.of(old.position(), old.record(), Removal.Reason.WITHDRAWN);
+  /** Ends the live posts, even an equal one. */
+  private Edit replace(Write.Draft draft, List<Stored> live, long readAt, boolean leads) {
+    byte[] sent = draft.post();
+    byte[] post = sent;
+    boolean haveLapsed = haveLapsed(live);
+    List<byte[]> removes = new ArrayList<>(live.size());
+    for (Stored old : live) {
+      if (sent == null) {
+        removes.add(Removal.of(old.position(), old.record(), Removal.Reason.WITHDRAWN));
+      } else if (haveLapsed) {
+        removes.add(Removal.lapsed(old.position(), old.record()));
+      } else {
+        // The new post may give back all that was lost of the old one, so that alerts need not
+        // guess.
+        byte[] like =
+            StandIn.is(old.record())
+                ? StandIn.recover(old.record(), sent, speller, plan.get().level())
+                : null;
+        removes.add(replaced(old.position(), like == null ? old.record() : like));
+        post =
+            (like == null || Arrays.equals(like, sent))
+                ? PostFacts.replacing(sent)
+                : PostFacts.succeeding(sent, old.position(), like);
+      }
     }
-    // The new post may give back all that was lost of the old one, so that alerts need not guess.
-    boolean isKnown = StandIn.is(old.record()) && StandIn.isLike(old.record(), next);
-    byte[] post = isKnown ? next : old.record();
+    return new Edit(readAt, draft.name(), leads, 0, removes, post);
+  }
+
+  private byte[] replaced(long position, byte[] post) {
     return plan.get().level() >= Records.SEARCH_LEVEL
-        ? Removal.replaced(old.position(), post)
-        : Removal.of(old.position(), post, Removal.Reason.REPLACED);
+        ? Removal.replaced(position, post)
+        : Removal.of(position, post, Removal.Reason.REPLACED);
   }
 
   /** Null if the post has today's words, or is left to the sweep. */
@@ -432,6 +463,8 @@ final class Editor {
             index, "the id has " + live.size() + " long posts, of which the older are about to go");
       } else if (madeAt(index) > 0) {
         revise(index, live, readAt, first);
+      } else if (!time.hasEarliest() && draft(index).post() != null && haveLapsed(live)) {
+        stopAt(index, Expiries.NO_TIME);
       } else if (isPost(index)) {
         Edit edit = replace(draft(index), live, readAt, index < run.size() - 1);
         hold(index, edit, first);

@@ -173,6 +173,7 @@ public final class GatewayNode implements Node {
             writer::position,
             () -> lastPlan,
             speller,
+            time,
             writer::mayBeAbandoned);
     plans.relayWhile(roster::isCutOff);
     pages = new FeedPages(env, cluster.logAddresses(), writer, alertReaders::oldest);

@@ -297,7 +297,9 @@ final class RoomGate {
    */
   private List<Limit> exceededBy(Price price, Price own) {
     for (Limit limit :
-        own.store == 0 ? limits : Stream.concat(limits.stream(), storeRoom.limits().stream()).toList()) {
+        own.store == 0
+            ? limits
+            : Stream.concat(limits.stream(), storeRoom.limits().stream()).toList()) {
       if (exceeds(price, limit)) {
         return List.of(limit);
       }

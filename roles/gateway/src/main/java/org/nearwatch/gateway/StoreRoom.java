@@ -1,12 +1,12 @@
 package org.nearwatch.gateway;
 
-import org.nearwatch.core.cluster.Signal;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Roster;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.gateway.RoomSurvey.Limit;
 

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.cluster.Settings;
+import org.nearwatch.core.cluster.TimeOfDay;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Plan;
@@ -25,6 +26,8 @@ import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.Renewal;
+import org.nearwatch.core.record.StandIn;
+import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.Edit;
 import org.nearwatch.feed.FeedWriter;
@@ -253,6 +256,20 @@ class EditorTest {
 
     assertThat(gateway.run(cheaper).getFirst()).contains("replaced");
     assertThat(removedWords).containsExactly("sofa", "sofa\ncouch");
+  }
+
+  @Test
+  void anEqualPutIsNoNewsThoughItsUnreadablePostHasAnEarlierLevelsWords() throws IOException {
+    var gateway = atThirdLevel();
+    gateway.run(put("a", "desk"));
+    long old = live.keySet().iterator().next();
+    byte[] likeness = StandIn.likeness(respell(live.get(old), Edit.LEVEL), Bytes.sha256());
+    live.put(old, StandIn.of(new byte[] {'a'}, likeness));
+
+    gateway.run(put("a", "desk"));
+
+    assertThat(removedWords).containsExactly("desk\ntable");
+    assertThat(live.values()).singleElement().matches(post -> PostFacts.origin(post) != null);
   }
 
   private Gateway atThirdLevel() {
@@ -582,6 +599,9 @@ class EditorTest {
     var splitter = new Resplitter();
     splitter.read(post);
     String words = wordsOf(post);
+    if (words.equals("desk") && level < Records.SEARCH_LEVEL) {
+      return splitter.record("desk\ntable".getBytes(UTF_8), PostFacts.of(post, 0));
+    }
     return words.equals("sofa")
         ? splitter.record("sofa\ncouch".getBytes(UTF_8), PostFacts.of(post, 0))
         : post;
@@ -633,6 +653,7 @@ class EditorTest {
               writer::position,
               () -> plan,
               EditorTest::respell,
+              new TimeOfDay(env.loop()),
               writer::mayBeAbandoned);
     }
 

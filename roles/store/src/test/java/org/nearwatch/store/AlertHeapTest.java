@@ -1,7 +1,5 @@
 package org.nearwatch.store;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.nearwatch.store.AlertDesk.ALERTING;
@@ -11,6 +9,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Tags;
@@ -109,7 +109,9 @@ class AlertHeapTest {
     reader.setStalled(true);
     var post = new Write(Records.post(0, 0, "red".getBytes(UTF_8), new byte[postBytes]), null);
     List<Sent> owed = new ArrayList<>();
-    rig.log.append(Collections.nCopies(8, post)).forEach(each -> owed.addAll(owed(each.position())));
+    rig.log
+        .append(Collections.nCopies(8, post))
+        .forEach(each -> owed.addAll(owed(each.position())));
     rig.world.runFor(3000);
 
     assertThat(reader.sent).as("those that are parsed").hasSizeLessThan(200);

@@ -24,6 +24,7 @@ import org.nearwatch.core.record.Fill;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.delivery.ReadOutcome;
 import org.nearwatch.delivery.SharedPost;
@@ -237,6 +238,23 @@ class ExpiredPostsTest {
     long gone = bazaar.write(Write.draft(id, null, null, id));
     bazaar.await("progress", () -> notifier.progress() >= gone);
     assertThat(notifier.matchesTold()).isEqualTo(2 * crowd + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPostThatFindsItsIdsLastOverdueIsNewThoughNothingHasSweptThat(boolean isPut) {
+    byte[] id = "old-1".getBytes(UTF_8);
+    long old = bazaar.write(expiring(1, bazaar.world.wallMillis() + 5000));
+    stopSweeps();
+    bazaar.world.runFor(15_000);
+    Write again = expiring(1, bazaar.world.wallMillis() + 600_000);
+
+    bazaar.write(isPut ? Write.draft(id, again.record(), null, id) : again);
+
+    List<Listing> live = bazaar.feed.liveAt("old-1", bazaar.feed.end());
+    assertThat(live).singleElement().matches(post -> !PostFacts.replaces(post.record, 0), "new");
+    assertThat(Removal.reason(bazaar.feed.record(bazaar.feed.post(old).removedAt), 0))
+        .isEqualTo(Removal.Reason.EXPIRED);
   }
 
   /** No store node finds a leader to write to any more. */

@@ -237,8 +237,12 @@ final class Feed {
 
   private Stream<byte[]> removesOf(long position, byte[] post, Removal.Reason reason) {
     byte[] plain = Removal.of(position, post, reason);
-    return reason == Removal.Reason.REPLACED && plan.level() >= Records.SEARCH_LEVEL
-        ? Stream.of(plain, Removal.replaced(position, post))
+    byte[] whole =
+        reason == Removal.Reason.EXPIRED
+            ? Removal.lapsed(position, post)
+            : Removal.replaced(position, post);
+    return reason != Removal.Reason.WITHDRAWN && plan.level() >= Records.SEARCH_LEVEL
+        ? Stream.of(plain, whole)
         : Stream.of(plain);
   }
 

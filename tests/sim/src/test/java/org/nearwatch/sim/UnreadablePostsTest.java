@@ -172,6 +172,23 @@ class UnreadablePostsTest {
     assertThat(bazaar.result(search)).containsExactly(position);
   }
 
+  @Test
+  void soDoesOneThatComesAfterItsFirstExpiry() throws IOException {
+    subscribeToAlerts();
+    long expiry = bazaar.world.wallMillis() + 60_000;
+    byte[] lamp = lampAt(-1);
+    long position = put(PostFacts.expiring(lamp, expiry)) - 1;
+    bazaar.awaitTrimmed(position);
+    put(PostFacts.expiring(lamp, expiry + 600_000));
+    spoilInTheStore(Arrays.copyOfRange(Renewal.of(position, ID, expiry + 600_000), 0, 17));
+    bazaar.world.runFor(Math.max(0, expiry - bazaar.world.wallMillis()) + 5000);
+    long before = bazaar.feed.end();
+
+    put(PostFacts.expiring(lamp, expiry + 700_000));
+
+    assertThat(causesAfter(before)).isEmpty();
+  }
+
   private long put(byte[] post) {
     return bazaar.write(Write.keylessDraft(ID, post, post));
   }

@@ -1,9 +1,7 @@
 package org.nearwatch.alerts.client;
 
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.nearwatch.alerts.protocol.AlertFrame;
 import org.nearwatch.alerts.protocol.AlertPlace;
 import org.nearwatch.alerts.protocol.AlertProtocol;
 import org.nearwatch.changes.protocol.Part;
@@ -98,7 +96,10 @@ final class AlertLine implements LinkHandler {
     List<String> holders = plan.shards().get(shard).stores();
     // The longer no copy has served it, the less often it calls.
     long pauseMillis = Math.min(stalledMillis() / 4, PATIENCE_MILLIS / 2);
-    if (link == null && refusedBytes == 0 && !holders.isEmpty() && now - calledAtMillis >= pauseMillis) {
+    if (link == null
+        && refusedBytes == 0
+        && !holders.isEmpty()
+        && now - calledAtMillis >= pauseMillis) {
       calledAtMillis = now;
       Address store = plan.nodes(holders).get(Math.floorMod(turn++, holders.size())).address();
       link = env.network().connect(store, AlertProtocol.SERVICE, this);

@@ -1,7 +1,5 @@
 package org.nearwatch.alerts.client;
 
-import org.nearwatch.core.wire.MalformedException;
-import org.nearwatch.core.wire.WireReader;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -13,6 +11,8 @@ import org.nearwatch.changes.protocol.Part;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.wire.MalformedException;
+import org.nearwatch.core.wire.WireReader;
 
 /**
  * One reader's alerts: a line to each shard, whose frames go on as they come. Its progress is the

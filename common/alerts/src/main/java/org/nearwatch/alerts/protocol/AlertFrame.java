@@ -97,7 +97,9 @@ public final class AlertFrame {
       for (int left = in.i32(); left > 0; left--) {
         int from = in.offset();
         long search = Alert.skip(in);
-        if (after.precedes(position, search) && !end.precedes(position, search) && part.has(search)) {
+        if (after.precedes(position, search)
+            && !end.precedes(position, search)
+            && part.has(search)) {
           out.raw(events, from, in.offset() - from);
           count++;
         }

@@ -1,8 +1,7 @@
 package org.nearwatch.alerts.index;
 
-import java.util.stream.IntStream;
-import static java.util.stream.Collectors.joining;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -161,7 +161,8 @@ class AlertFinderTest {
   @Test
   void aFinderThatMayHoldFewStopsBeforeAPostWithManyAndLosesNothing() {
     for (long position = 1; position <= 1000; position++) {
-      index.add(position, search(new Circle(0, 0, 1), position > 1 ? "bike" : "lamp", new Where(), 0));
+      index.add(
+          position, search(new Circle(0, 0, 1), position > 1 ? "bike" : "lamp", new Where(), 0));
     }
     var place = AlertPlace.after(FIRST_POST - 1);
     var finder = new AlertFinder(index, place);

@@ -34,6 +34,9 @@ public record PostFacts(
 
   public static final long NEVER = Long.MAX_VALUE;
 
+  /** The expiry that an edit is given for a post whose renewal no node can read. */
+  public static final long UNKNOWN = 0;
+
   /** A post that is still live so long after its expiry breaks the promise. */
   public static final long OVERDUE_MILLIS = 2000;
 

@@ -60,6 +60,11 @@ public final class Removal {
     return withValues(position, post, Reason.REPLACED);
   }
 
+  /** The one that goes with a put which has found its id's post overdue, from the same level. */
+  public static byte[] lapsed(long position, byte[] post) {
+    return withValues(position, post, Reason.EXPIRED);
+  }
+
   private static byte[] withValues(long position, byte[] post, Reason reason) {
     int from = PostFacts.attributesFrom(post, 0);
     int length = Records.bodyFrom(post, 0) - from;

@@ -1,8 +1,11 @@
 package org.nearwatch.core.record;
 
+import java.io.IOException;
 import java.security.MessageDigest;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.wire.Bytes;
+import org.nearwatch.core.wire.FormatLevel;
 import org.nearwatch.core.wire.WireWriter;
 
 /**
@@ -63,6 +66,28 @@ public final class StandIn {
   public static boolean isLike(byte[] standIn, byte[] post) {
     byte[] id = Records.id(post, 0, post.length);
     return Arrays.equals(standIn, of(id, likeness(post, Bytes.sha256())));
+  }
+
+  /**
+   * A post like the one that it stands for, if that is this one as some level up to the present has
+   * spelled it; or null. No node can reword a post that it cannot read.
+   */
+  public static byte @Nullable [] recover(
+      byte[] standIn, byte[] post, PostSpeller speller, int presentLevel) {
+    if (isLike(standIn, post)) {
+      return post;
+    }
+    try {
+      for (int level = FormatLevel.FIRST; level < presentLevel; level++) {
+        byte[] earlier = speller.respell(post, level);
+        if (isLike(standIn, earlier)) {
+          return earlier;
+        }
+      }
+    } catch (IOException e) {
+      throw new IllegalStateException("a post that has just been parsed cannot be split again", e);
+    }
+    return null;
   }
 
   public static boolean isBlindRemove(byte[] data, int at) {

@@ -109,8 +109,8 @@ record Renewals(List<Run> runs) {
   }
 
   /**
-   * The same for an edit. If no node can read the renewal, the post has its first expiry, so that
-   * an equal put renews it again.
+   * The same for an edit. If no node can read the renewal, a lifetime's end is {@link
+   * PostFacts#UNKNOWN}, so that an equal put renews it again.
    */
   Stored applyUnlessScarred(Stored post, LongPredicate isScarred) throws IOException {
     try {
@@ -120,7 +120,10 @@ record Renewals(List<Run> runs) {
       if (renewal == null || !isScarred.test(renewal.position)) {
         throw e;
       }
-      return new Stored(post.position(), post.record(), renewal.position);
+      boolean mayHaveMoved = PostFacts.lifeEndMillis(post.record()) > 0;
+      byte[] record =
+          mayHaveMoved ? PostFacts.expiring(post.record(), PostFacts.UNKNOWN) : post.record();
+      return new Stored(post.position(), record, renewal.position);
     }
   }
 
