@@ -1,0 +1,20 @@
+# Just after an outage, a relisting alerted nobody, and an expired search was alerted
+
+**Found by** two testers of the single server.
+
+**How it showed.** Posts and searches expired while the server was down, and writers retried through its start. Puts of those posts, 10 s after their expiry, counted as edits of the expiry, and alerted nobody: 20 of 20. New posts alerted the expired searches.
+
+**Cause.** Only the sweep ended either, and writes are taken some 0.2 s before the first sweep. In a cluster the window lasts for as long as the store is down.
+
+| Option | Verdict |
+|---|---|
+| Hold all writes until the sweep has caught up | Posts need no store today, and would |
+| The store answers no lookup that names an overdue post | Built first, in 40 lines. `ExpiredPostsTest` failed, and rightly: such a post could not be withdrawn while sweeps were stuck |
+| **The put removes the overdue post as expired, and is new** | Chosen for posts. Nothing waits. Until a gateway has heard other clocks, it answers 503, as for a post that comes expired |
+| **A search is passed over if it was 2 s overdue at the time of the post's tick** | Chosen for searches. The store node's own time must have passed that too, so a leader's clock alone hides nothing from a live reader |
+
+One trap: for a post whose renewal no node can read, the store gave the first expiry. That would now look overdue, and an equal put would alert as `new`. It gives an expiry that says "unknown".
+
+**Cost.** None that shows. The receipt of such a put still names the old post in `replaced`.
+
+**Tests.** `ExpiredPostsTest.aPostThatFindsItsIdsLastOverdueIsNewThoughNothingHasSweptThat`, `UnreadablePostsTest.soDoesOneThatComesAfterItsFirstExpiry`, and `FormerSearchesTest.aSearchThatWasOverdueWhenAPostCameIsNotAlertedThoughNothingHadSweptIt`.
