@@ -36,6 +36,7 @@ import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.PostSpeller;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Revision;
 import org.nearwatch.core.record.SubscribeFacts;
@@ -298,7 +299,7 @@ public final class GatewayNode implements Node {
       loop.execute(() -> done.accept(Collections.nCopies(writes.size(), outdated)));
       return null;
     }
-    int posts = Write.count(writes, Records.POST);
+    int posts = Write.count(writes, RecordKind.POST);
     logIsBehind = writer.isFull();
     if (logIsBehind) {
       return logRefusal;

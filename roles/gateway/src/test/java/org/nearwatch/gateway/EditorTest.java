@@ -23,6 +23,7 @@ import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.PostFacts;
+import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.Renewal;
@@ -77,9 +78,9 @@ class EditorTest {
           plan = next;
           tick.forEach(
               (position, data, at, length) -> {
-                if (Records.kind(data, at) == Records.POST) {
+                if (RecordKind.POST.isAt(data, at)) {
                   live.put(position, Arrays.copyOfRange(data, at, at + length));
-                } else if (Records.kind(data, at) == Records.REMOVE) {
+                } else if (RecordKind.REMOVE.isAt(data, at)) {
                   assertThat(live.remove(Removal.post(data, at))).isNotNull();
                   removedWords.add(wordsOf(Arrays.copyOfRange(data, at, at + length)));
                   removedAttributes.add(

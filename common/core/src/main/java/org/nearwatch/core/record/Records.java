@@ -36,14 +36,6 @@ import org.nearwatch.core.wire.WireWriter;
  * <p>The accessors take the record's offset, and trust a record that {@link #check} has passed.
  */
 public final class Records {
-  // For callers that do not name RecordKind yet.
-  public static final RecordKind POST = RecordKind.POST;
-  public static final RecordKind REMOVE = RecordKind.REMOVE;
-
-  public static RecordKind kind(byte[] data, int at) {
-    return RecordKind.of(data, at);
-  }
-
   /** From this format level a feed may have a {@link RecordKind#RESPELL}. */
   public static final int RESPELL_LEVEL = 2;
 
