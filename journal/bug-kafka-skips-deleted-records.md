@@ -10,6 +10,8 @@
 
 **Cost.** One call to a broker for each poll that begins with a gap, as most do in a transactional topic.
 
-**Left.** Compaction removes a tombstone after `delete.retention.ms`, and does not move the start. Its gap looks like that of any replaced record, and the consumer cannot read the topic's setting. To fail at any gap after a day of lag was considered, and not built.
+**The same kind.** Compaction removes a tombstone after `delete.retention.ms`, and does not move the start. Its gap looks like that of any replaced record. So each commit also says when the task was last up to date: a hundred times in that span it notes the partition's end, and waits until it has written that far. `RemovedTombstones` fails a task that meets a gap later than the span. Records' own times would have saved the call, but producers set them. The consumer cannot read the topic's setting, so the connector has one with Kafka's default. The price is a needless failure after a day's absence, if the gap was something else.
 
-**Test.** `NearwatchSinkTaskTest.aTaskFailsUntilItsOffsetsAreSetIfKafkaHasDeletedItsNextRecords`.
+**Left.** A topic with a shorter retention than the connector was told. The part on compaction was run only against the stand-in worker.
+
+**Tests.** `NearwatchSinkTaskTest.aTaskFailsUntilItsOffsetsAreSetIfKafkaHasDeletedItsNextRecords`, and `aGapAfterALongAbsenceMayHaveBeenATombstone`.

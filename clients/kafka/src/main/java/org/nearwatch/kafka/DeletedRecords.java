@@ -25,9 +25,12 @@ final class DeletedRecords {
 
   private final Consumer<?, ?> consumer;
   private final PartitionOwnership ownership;
+  private final RemovedTombstones tombstones;
   private final Map<TopicPartition, Reached> reached = new HashMap<>();
 
-  DeletedRecords(Consumer<?, ?> consumer, PartitionOwnership ownership) {
+  DeletedRecords(
+      Consumer<?, ?> consumer, PartitionOwnership ownership, RemovedTombstones tombstones) {
+    this.tombstones = tombstones;
     this.consumer = consumer;
     this.ownership = ownership;
   }
@@ -39,7 +42,10 @@ final class DeletedRecords {
     for (SinkRecord record : poll) {
       long end = record.originalKafkaOffset() + 1;
       firsts.putIfAbsent(partitionOf(record), record.originalKafkaOffset());
-      after.put(partitionOf(record), new Reached(end, end));
+      Reached before = after.put(partitionOf(record), new Reached(end, end));
+      if (before != null && before.next() < record.originalKafkaOffset()) {
+        tombstones.checkGap(partitionOf(record));
+      }
     }
     Map<TopicPartition, Long> gaps = new HashMap<>();
     Map<TopicPartition, Long> starts;
@@ -64,8 +70,14 @@ final class DeletedRecords {
                 "Kafka has deleted the offsets %d to %d of %s before they were written; send the live listings again, and a tombstone for every other id that may be live, then stop the connector and reset its offsets"
                     .formatted(next, starts.getOrDefault(each, 0L) - 1, each));
           }
+          tombstones.checkGap(each);
         });
     reached.putAll(after);
+  }
+
+  /** All that was checked is written. */
+  void written() {
+    tombstones.wrote(each -> reached.getOrDefault(each, new Reached(0, 0)).next());
   }
 
   /** What to commit for Connect's offset, so that a transaction's last mark is no gap later. */
@@ -76,9 +88,11 @@ final class DeletedRecords {
 
   void rewind(Map<TopicPartition, Long> offsets) {
     offsets.forEach((each, offset) -> reached.put(each, new Reached(offset, offset)));
+    tombstones.forget(offsets.keySet());
   }
 
   void revoke(Collection<TopicPartition> partitions) {
     partitions.forEach(reached::remove);
+    tombstones.forget(partitions);
   }
 }

@@ -80,7 +80,7 @@ public final class NearwatchSinkTask extends SinkTask {
     fields = settings.postFields();
     client = settings.connect(patience);
     ownership = PartitionOwnership.of(context);
-    deleted = ownership.deletedRecords();
+    deleted = ownership.deletedRecords(Duration.ofMillis(settings.getLong(SinkSettings.RETENTION)));
     var sources = new TopicSources(client, settings.sourcePrefix());
     counts =
         settings.getBoolean(SinkSettings.CHECKS_PARTITIONS)
@@ -161,6 +161,9 @@ public final class NearwatchSinkTask extends SinkTask {
     }
     poll.written();
     madeAnew.forEach(this::readFromStart);
+    if (!held.isHolding()) {
+      deleted.written();
+    }
     if (held.isHolding() || history.isWitnessOwed()) {
       pollSoon();
     }

@@ -41,6 +41,8 @@ final class PartitionOwnership {
   private static final String COUNT = ", partitions ";
   private static final Pattern COUNTED_NOTE = Pattern.compile("(.*)" + COUNT + "(\\d{1,9})");
   private static final String TOPIC = ", topic ";
+  private static final String UP_TO_DATE = ", up to date ";
+  private static final Pattern DATED_NOTE = Pattern.compile("(.*)" + UP_TO_DATE + "(\\d{1,18})");
   private static final String MARK = ", seen ";
   private static final Pattern MARKED_NOTE =
       Pattern.compile("(.*)" + MARK + "(\\d{1,18}) ([\\w:-]+)@(\\d{1,18})");
@@ -59,6 +61,7 @@ final class PartitionOwnership {
   private final Map<TopicPartition, Mark> marks = new HashMap<>();
 
   private final Map<TopicPartition, Long> resumedAt = new HashMap<>();
+  private final Map<TopicPartition, Instant> upToDate = new HashMap<>();
 
   /** The id of the topic to which each partition's offset belongs. */
   private final Map<TopicPartition, String> topicIds = new HashMap<>();
@@ -94,8 +97,8 @@ final class PartitionOwnership {
     return new PartitionCounts(consumer, this, sources, declared);
   }
 
-  DeletedRecords deletedRecords() {
-    return new DeletedRecords(consumer, this);
+  DeletedRecords deletedRecords(Duration retention) {
+    return new DeletedRecords(consumer, this, new RemovedTombstones(consumer, this, retention));
   }
 
   /** The offset that came with a partition's note. There is none if it was set by hand. */
@@ -129,7 +132,9 @@ final class PartitionOwnership {
             notes.get(each)
                 + mark(each).map(PartitionOwnership::noteOf).orElse("")
                 + (firstCounts.containsKey(each) ? COUNT + firstCounts.get(each) : "")
-                + (topicIds.containsKey(each) ? TOPIC + topicIds.get(each) : "");
+                + (topicIds.containsKey(each) ? TOPIC + topicIds.get(each) : "")
+                + UP_TO_DATE
+                + upToDateAt(each).toEpochMilli();
         offsets.put(each, new OffsetAndMetadata(offsetOf.applyAsLong(each), note));
       }
       consumer.commitSync(offsets, WAIT);
@@ -154,6 +159,10 @@ final class PartitionOwnership {
     Map<TopicPartition, OffsetAndMetadata> last =
         asked.isEmpty() ? Map.of() : consumer.committed(asked, WAIT);
     for (TopicPartition each : unread) {
+      Matcher dated = DATED_NOTE.matcher(metadataOf(last.get(each)));
+      if (dated.matches()) {
+        upToDate.put(each, Instant.ofEpochMilli(Long.parseLong(dated.group(2))));
+      }
       String[] whole = partsOf(last.get(each));
       String note = whole[0];
       if (!note.isEmpty()) {
@@ -187,7 +196,24 @@ final class PartitionOwnership {
 
   /** A commit's note, and any topic's id after it. */
   private static String[] partsOf(@Nullable OffsetAndMetadata commit) {
-    return (commit == null ? "" : commit.metadata()).split(TOPIC, 2);
+    return DATED_NOTE.matcher(metadataOf(commit)).replaceFirst("$1").split(TOPIC, 2);
+  }
+
+  private static String metadataOf(@Nullable OffsetAndMetadata commit) {
+    return commit == null ? "" : commit.metadata();
+  }
+
+  /**
+   * Of a partition whose note was read: a time by which it had no record that is still unwritten,
+   * or else when the connector began to read it.
+   */
+  Instant upToDateAt(TopicPartition partition) {
+    return upToDate.computeIfAbsent(partition, unused -> Instant.now());
+  }
+
+  /** For the next commits. */
+  void setUpToDateAt(TopicPartition partition, Instant time) {
+    upToDate.put(partition, time);
   }
 
   /**
@@ -289,6 +315,7 @@ final class PartitionOwnership {
     partitions.forEach(notes::remove);
     partitions.forEach(firstCounts::remove);
     partitions.forEach(marks::remove);
+    partitions.forEach(upToDate::remove);
     partitions.forEach(resumedAt::remove);
     partitions.forEach(topicIds::remove);
   }

@@ -22,6 +22,7 @@ final class SinkSettings extends AbstractConfig {
   static final String SOURCE = "nearwatch.source";
   static final String CHECKS_PARTITIONS = "nearwatch.check.partitions";
   static final String PARTITIONS = "nearwatch.partitions";
+  static final String RETENTION = "nearwatch.delete.retention.ms";
   private static final String URLS = "nearwatch.urls";
   private static final String TOKEN = "nearwatch.token";
   private static final String AUTHORITY = "nearwatch.ca";
@@ -106,6 +107,13 @@ final class SinkSettings extends AbstractConfig {
             "1",
             Importance.HIGH,
             "How many partitions the topics were made with: 6, or ads:6,cars:3.")
+        .define(
+            RETENTION,
+            ConfigDef.Type.LONG,
+            Duration.ofDays(1).toMillis(),
+            ConfigDef.Range.atLeast(1),
+            Importance.LOW,
+            "For how long the topics keep a tombstone: their delete.retention.ms.")
         .define(
             TEXT,
             ConfigDef.Type.LIST,

@@ -330,6 +330,43 @@ class NearwatchSinkTaskTest {
     assertThat(sent("text")).endsWith("later");
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {11, 12})
+  void aGapAfterALongAbsenceMayHaveBeenATombstone(long first) {
+    resumeAfterTwoDays();
+    worker.describe("ads", 1, 14);
+    List<SinkRecord> poll = List.of(ad("b", "one", first), ad("c", "two", 13));
+
+    assertThatThrownBy(() -> task.put(poll))
+        .isNotInstanceOf(RetriableException.class)
+        .hasMessageContaining("compaction may have removed a tombstone");
+    assertThat(sent("text")).containsExactly("first");
+    settings.put("nearwatch.delete.retention.ms", String.valueOf(Duration.ofDays(3).toMillis()));
+    restart();
+    task.put(poll);
+    assertThat(sent("text")).endsWith("one", "two");
+  }
+
+  @Test
+  void butNotOnceTheTaskHasReadToTheEnd() {
+    resumeAfterTwoDays();
+    worker.describe("ads", 1, 12);
+    task.put(List.of(ad("b", "one", 11)));
+    task.preCommit(Map.of(ADS, new OffsetAndMetadata(12)));
+    restart();
+    task.put(List.of(ad("c", "two", 15)));
+    assertThat(sent("text")).endsWith("one", "two");
+  }
+
+  private void resumeAfterTwoDays() {
+    task.put(records("first"));
+    task.preCommit(Map.of(ADS, new OffsetAndMetadata(11)));
+    long then = System.currentTimeMillis() - Duration.ofDays(2).toMillis();
+    String note = worker.group.get(ADS).metadata().replaceFirst("(?<=up to date )\\d+", "" + then);
+    worker.group.put(ADS, new OffsetAndMetadata(11, note));
+    restart();
+  }
+
   @Test
   void aConnectorThatWasReplacedWritesNothingUntilItsOffsetsAreReset() {
     task.put(records("old"));
