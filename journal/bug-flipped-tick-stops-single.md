@@ -24,6 +24,8 @@ entries. A recovery deletes no entries: it renames the files from the damage on,
 **A wrong guess.** I first made every start mend its checkpoint, and never replay from the first entry. But a young folder
 without second copies then had no way back, and a test of a disk that skips its syncs never ended. That replay stays for such folders.
 
+The first version [left two gaps](bug-second-copy-never-mended.md).
+
 **Cost.** The feed is written twice, with three more syncs a second, none of which a write waits for. The copies take about
 60 MB for a full retry window, and the feed since the holders' oldest checkpoint.
 

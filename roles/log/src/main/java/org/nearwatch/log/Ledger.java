@@ -53,6 +53,7 @@ final class Ledger {
   private final Series ticks;
   private final Series keys;
   private final FeedAges ages;
+  private final SecondCopies seconds;
   private final WireWriter scratch = new WireWriter();
   private FeedState state;
   private @Nullable Integer loadedChecksum;
@@ -69,6 +70,7 @@ final class Ledger {
         new Series(disk, LogCheckpoint.TICKS, segmentBytes(settings.get(Setting.RETENTION_BYTES)));
     keys = new Series(disk, LogCheckpoint.KEYS, segmentBytes(16L * window));
     ages = new FeedAges(settings);
+    seconds = new SecondCopies(disk, settings.get(Setting.DISK_RESERVE_BYTES));
     state = new FeedState(Rules.unnamed(settings), salt);
   }
 
@@ -438,6 +440,11 @@ final class Ledger {
     LogCheckpoint checkpoint = describe();
     boolean whole = ticks.holes().isEmpty();
     List<LogCheckpoint.Listed> vital = twice ? vital(unneededPosition) : List.of();
+    // Until the holders have been heard, all ticks seem to be needed.
+    List<LogCheckpoint.Listed> copied =
+        vital.reversed().stream()
+            .filter(file -> unneededPosition > 0 || keys.owns(file.name()))
+            .toList();
     LogCheckpoint before = synced.checkpoint();
     Synced next = new Synced(state.applied(), state.position(), state.ordinal(), checkpoint);
     return () -> {
@@ -462,6 +469,7 @@ final class Ledger {
         disk.writeAtomically(SecondCopies.CHECKPOINT, encoded, encoded.length);
       }
       deleteTrimmed(checkpoint);
+      seconds.review(copied);
       if (caughtUp && whole) {
         FormerSegments.dropAll(disk);
       } else {

@@ -1,6 +1,7 @@
 package org.nearwatch.log;
 
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -8,6 +9,7 @@ import java.util.stream.Collectors;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.DiskFile;
 import org.nearwatch.log.LogCheckpoint.Listed;
+import org.slf4j.LoggerFactory;
 
 /**
  * What a log of one node has in place of other nodes: a second file with the bytes of each that the
@@ -23,7 +25,62 @@ final class SecondCopies {
 
   private static final int PIECE_BYTES = 256 << 10;
 
-  private SecondCopies() {}
+  /** The copy that is being made anew. */
+  private static final String DRAFT = PREFIX + "copy.tmp";
+
+  /** A full window of retry keys, so that one checkpoint sees to all of those. */
+  private static final long REVIEW_BYTES = 64 << 20;
+
+  /** Ten minutes of a busy log's checkpoints. */
+  private static final int ROUND_REVIEWS = 600;
+
+  private final Disk disk;
+  private final long reserveBytes;
+
+  /** The segments whose copies have been looked at in this round. */
+  private final Set<String> reviewed = new HashSet<>();
+
+  private int reviews;
+
+  SecondCopies(Disk disk, long reserveBytes) {
+    this.disk = disk;
+    this.reserveBytes = reserveBytes;
+  }
+
+  /**
+   * Reads some of the copies, and makes anew those that are missing or damaged, as after a restore.
+   * What fails is tried again in the next round.
+   */
+  void review(List<Listed> files) {
+    if (++reviews % ROUND_REVIEWS == 0) {
+      reviewed.clear();
+    }
+    long bytes = 0;
+    for (Listed file : files) {
+      if (bytes < REVIEW_BYTES && reviewed.add(file.name())) {
+        bytes += file.length();
+        try {
+          renewIfUnsound(file);
+        } catch (IOException e) {
+          LoggerFactory.getLogger(SecondCopies.class)
+              .warn("cannot make a second copy of {}: {}", file.name(), e.toString());
+        }
+      }
+    }
+  }
+
+  /** A copy stays while the first is damaged too, since it may have the frames that that lacks. */
+  private void renewIfUnsound(Listed file) throws IOException {
+    if (FrameSegment.soundThrough(disk, PREFIX + file.name(), 0, file.length()) == file.length()) {
+      return;
+    } else if (disk.freeBytes() - file.length() < reserveBytes) {
+      throw new IOException("the disk is nearly full");
+    }
+    disk.delete(DRAFT);
+    extend(disk, file, 0, DRAFT);
+    disk.rename(DRAFT, PREFIX + file.name());
+    disk.syncNames();
+  }
 
   /**
    * Copies what segments have gained since a checkpoint, and syncs those bytes. They can still be
@@ -35,18 +92,19 @@ final class SecondCopies {
     for (Listed file : files) {
       long savedBytes = saved.getOrDefault(file.name(), 0L);
       if (savedBytes < file.length()) {
-        extend(disk, file, savedBytes);
+        extend(disk, file, savedBytes, PREFIX + file.name());
       }
     }
   }
 
-  private static void extend(Disk disk, Listed file, long savedBytes) throws IOException {
+  private static void extend(Disk disk, Listed file, long savedBytes, String copy)
+      throws IOException {
     long sound = FrameSegment.soundThrough(disk, file.name(), savedBytes, file.length());
     if (sound < file.length()) {
       throw new FrameSegment.DamagedException(file.name(), sound);
     }
     try (DiskFile first = disk.open(file.name());
-        DiskFile second = disk.open(PREFIX + file.name())) {
+        DiskFile second = disk.open(copy)) {
       second.truncate(savedBytes);
       while (second.size() < file.length()) {
         byte[] piece =

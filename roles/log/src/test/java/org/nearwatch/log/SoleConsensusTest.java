@@ -248,6 +248,27 @@ class SoleConsensusTest {
     log.assertHasAll();
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aSecondCopyThatIsMissingOrDamagedIsMadeAnew(Damage damage) throws IOException {
+    var log =
+        new Lone(1, new SimDisk(), Settings.DEFAULTS.with(Setting.RETRY_WINDOW_POSITIONS, 2000));
+    log.append(posts("from before there were copies", 200));
+    log.append(posts("and more", 200));
+    log.world.runFor(2000);
+    log.found();
+    log.world.runFor(2000);
+    String full = log.named(LogCheckpoint.KEYS).getFirst();
+    String copy = SecondCopies.PREFIX + full;
+    assertThat(log.disk.readAll(copy)).isEqualTo(log.disk.readAll(full));
+
+    damage.hit(log.disk, copy, 60);
+    log.restart();
+    log.world.runFor(11_000);
+
+    assertThat(log.disk.readAll(copy)).isEqualTo(log.disk.readAll(full));
+  }
+
   @Test
   void onlyTheTicksThatAHolderWouldReplayAreKeptTwice() {
     var log = new Lone(1, new SimDisk(), Settings.DEFAULTS.with(Setting.RETENTION_BYTES, 160_000));
