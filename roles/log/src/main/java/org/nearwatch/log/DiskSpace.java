@@ -11,6 +11,7 @@ import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.PresenceBoard;
 import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.cluster.Trouble;
@@ -37,12 +38,16 @@ final class DiskSpace {
   private final Env env;
   private final PresenceBoard board;
   private final String name;
+  private final String host;
   private final List<NodeSpec> others;
   private final long reserveBytes;
   private final Supplier<Trimming.@Nullable Hold> hold;
   private final Level reserve;
   private final Level halfReserve;
   private long freeBytes = UNMEASURED;
+
+  /** A store node on this host refuses posts unless so much more is free than the reserve. */
+  private long mergeBytes;
 
   /** Why the feed takes so much room, if that is so and this node's disk is tight. */
   private Trimming.@Nullable Hold blamed;
@@ -58,6 +63,7 @@ final class DiskSpace {
     this.board = board;
     this.hold = hold;
     name = self.name();
+    host = self.host();
     others =
         spec.withRole(Role.LOG).stream().filter(log -> !log.name().equals(self.name())).toList();
     reserveBytes = spec.settings().get(Setting.DISK_RESERVE_BYTES);
@@ -109,14 +115,14 @@ final class DiskSpace {
 
   /** Whether it is short or soon will be, which leaves time to trim before writes are refused. */
   boolean isTightHere() {
-    return freeBytes / 2 < reserveBytes;
+    return (freeBytes - mergeBytes) / 2 < reserveBytes;
   }
 
   /**
    * What may still be filled with feed that nobody needs. It leaves the disk well short of tight.
    */
   double spareBytes() {
-    return freeBytes == UNMEASURED ? 0 : freeBytes - 3.0 * reserveBytes;
+    return freeBytes == UNMEASURED ? 0 : freeBytes - mergeBytes - 3.0 * reserveBytes;
   }
 
   private void measure() {
@@ -126,6 +132,7 @@ final class DiskSpace {
   private void measured(long free) {
     boolean was = isShortHere();
     freeBytes = free;
+    mergeBytes = mergeBytesHere();
     if (isShortHere() && !was) {
       LOG.error("only {} bytes of disk are free, and {} are to be kept so", free, reserveBytes);
     } else if (was && !isShortHere()) {
@@ -135,6 +142,16 @@ final class DiskSpace {
     halfReserve.survey();
     blamed = isTightHere() || refusesPosts() ? hold.get() : null;
     env.loop().schedule(MEASURE_MILLIS, this::measure);
+  }
+
+  /** Nodes of one host are taken to share its disk. */
+  private long mergeBytesHere() {
+    return (long)
+        board.roster().sightings().values().stream()
+            .map(Roster.Sighting::status)
+            .filter(each -> each.node().host().equals(host))
+            .mapToDouble(each -> each.get(Signal.DISK_MERGE_BYTES))
+            .reduce(0, Math::max);
   }
 
   /** An amount of free space, and which log nodes have less. */

@@ -49,6 +49,7 @@ class OwedFeedTest {
   private final NodeSpec store =
       new NodeSpec("store", Role.STORE, first.host(), new Address("store", 1), 0);
   private long heldAt = Long.MAX_VALUE;
+  private long mergeBytes;
   private int batches;
 
   /** The holders are on a log node's host, and always have a checkpoint at the feed's end. */
@@ -65,6 +66,7 @@ class OwedFeedTest {
             long end = log.writer().position();
             long durable = Math.min(end, heldAt);
             status.durablePosition(durable).liveGroups(new int[] {1, 2}).figure(Signal.ALERTING, 1);
+            status.figure(Signal.DISK_MERGE_BYTES, mergeBytes);
             status.shards(List.of(new ShardState(0, 1, true, end, durable)));
           });
     }
@@ -253,6 +255,19 @@ class OwedFeedTest {
     world.await("health", 60_000, () -> troubles(first).equals("[]"));
 
     assertThat(log.node(first).position()).isEqualTo(end);
+  }
+
+  @Test
+  void theFeedGivesWayBeforeAStoreOnItsHostLacksRoomToMerge() {
+    mergeBytes = 4 * RESERVE_BYTES;
+    write(20);
+    followers.forEach(each -> disk(each).setCapacityBytes(mergeBytes + 3 * RESERVE_BYTES));
+
+    write(20);
+
+    assertThat(log.node(first).oldestPosition()).isPositive();
+    assertThat(log.status(first).get(Signal.ALERT_RETENTION_SHORT)).isOne();
+    assertThat(log.node(second).oldestPosition()).as("on another host").isZero();
   }
 
   @Test

@@ -106,6 +106,7 @@ final class Workshop {
     boolean full = leftBytes < 0;
     status
         .figure(Signal.DISK_FAILING, isFailing() ? 1 : 0)
+        .figure(Signal.DISK_MERGE_BYTES, sizes.largestSegmentBytes())
         .figure("checkpoints_total", checkpoints)
         .figure("segment_merges_total", merges)
         .figure("shard_damages_total", damages)

@@ -71,6 +71,8 @@ public enum Signal {
   DISK_SHEDDING,
   /** What a store node can still write before posts are refused. */
   DISK_LEFT_BYTES,
+  /** What it needs free for a merge, beside the reserve. */
+  DISK_MERGE_BYTES,
   /** 1 while its files keep removed posts that should have been erased by now. */
   ERASURE_LATE,
   /** 1 while files that only an operator may delete have removed posts that are due. */
