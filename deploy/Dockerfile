@@ -14,4 +14,4 @@ EXPOSE 7700
 
 # The first start makes keys, for localhost and this name. The others are for commands in the container.
 ENV NEARWATCH_API_HOST=nearwatch NEARWATCH_URL=https://localhost:7700 NEARWATCH_CA=/data/keys/ca.crt
-ENTRYPOINT ["sh", "-ec", "[ -d keys ] || nearwatch keys keys --api-host \"$NEARWATCH_API_HOST\"; exec nearwatch up --single --dir server --listen 0.0.0.0 --keys keys \"$@\"", "nearwatch"]
+ENTRYPOINT ["sh", "-ec", "[ -d keys ] || { rm -rf keys.new; nearwatch keys keys.new --api-host \"$NEARWATCH_API_HOST\" >/dev/null; mv keys.new keys; }; exec nearwatch up --single --dir server --listen 0.0.0.0 --keys keys \"$@\"", "nearwatch"]

@@ -1,5 +1,7 @@
 package org.nearwatch.cli.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
@@ -194,8 +196,12 @@ record ClusterFile(
   }
 
   /** Replaces a file with pretty JSON, in one step that a power cut does not undo. */
+  /** It leaves a file alone that has that content, so that a start needs no room for it. */
   static void writeJson(Path file, Object content) throws IOException {
-    Durably.replace(file, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(content) + "\n");
+    String text = JSON.writerWithDefaultPrettyPrinter().writeValueAsString(content) + "\n";
+    if (!Files.exists(file) || !Arrays.equals(Files.readAllBytes(file), text.getBytes(UTF_8))) {
+      Durably.replace(file, text);
+    }
   }
 
   List<Entry> entries() {

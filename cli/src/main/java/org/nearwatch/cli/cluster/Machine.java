@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -147,20 +148,20 @@ final class Machine {
   static void awaitHealthy(String url, @Nullable Path keysDir, Set<String> own, LifeCheck life)
       throws IOException, InterruptedException {
     Nearwatch.Builder settings = Nearwatch.at(url).patience(Duration.ZERO);
+    boolean mayAsk = true;
     if (keysDir != null) {
       Keys keys = new Keys(keysDir);
-      String token =
-          TokenFile.read(keys.tokens("operate")).stream()
-              .findFirst()
-              .orElseThrow(() -> new IOException(keys.tokens("operate") + " holds no token"));
+      Optional<String> token = TokenFile.read(keys.tokens("operate")).stream().findFirst();
+      token.ifPresent(settings::token);
+      mayAsk = token.isPresent();
       // It may be from any authority, and need not name this machine's address.
-      settings
-          .tls(PinnedCertificate.context(Certificates.read(keys.apiCertificate())))
-          .token(token);
+      settings.tls(PinnedCertificate.context(Certificates.read(keys.apiCertificate())));
     }
     try (Nearwatch client = settings.connect()) {
       long complainAt = System.nanoTime() + COMPLAIN_AFTER.toNanos();
-      for (String problem = problem(client, own); problem != null; problem = problem(client, own)) {
+      for (String problem = problem(client, own, mayAsk);
+          problem != null;
+          problem = problem(client, own, mayAsk)) {
         life.run();
         if (System.nanoTime() - complainAt > 0) {
           System.err.println("still waiting: " + problem);
@@ -171,9 +172,14 @@ final class Machine {
     }
   }
 
-  private static @Nullable String problem(Nearwatch client, Set<String> own)
+  /** With no operator's token it may not ask for the status, and goes by the gateway alone. */
+  private static @Nullable String problem(Nearwatch client, Set<String> own, boolean mayAsk)
       throws InterruptedException {
     try {
+      if (!mayAsk) {
+        var _ = client.call("GET", "/readyz");
+        return null;
+      }
       JsonNode cluster = client.call("GET", "/v1/cluster");
       if (hasOnlyLastingProblems(cluster)) {
         cluster.path("problems").forEach(problem -> System.err.println(problem.asText()));

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Collections;
 import java.util.Set;
 import org.slf4j.LoggerFactory;
 
@@ -23,14 +24,24 @@ public final class OwnerOnly {
    * One that an operator has opened to a group alone stays so.
    */
   public static Path folder(Path folder) throws IOException {
+    return closed(folder, Set.of(PosixFilePermission.OTHERS_EXECUTE));
+  }
+
+  /** The same for a folder whose mode stands in for keys, which no group may enter either. */
+  static Path strictFolder(Path folder) throws IOException {
+    return closed(
+        folder, Set.of(PosixFilePermission.GROUP_EXECUTE, PosixFilePermission.OTHERS_EXECUTE));
+  }
+
+  private static Path closed(Path folder, Set<PosixFilePermission> barred) throws IOException {
     Durably.createPrivate(folder);
-    if (Files.getPosixFilePermissions(folder).contains(PosixFilePermission.OTHERS_EXECUTE)) {
+    if (!Collections.disjoint(Files.getPosixFilePermissions(folder), barred)) {
       try {
         Files.setPosixFilePermissions(folder, FOLDER.value());
       } catch (IOException e) {
         // Some file systems have no modes, and a volume may belong to another user.
         LoggerFactory.getLogger(OwnerOnly.class)
-            .warn("every user of this machine can read {}: {}", folder, e.toString());
+            .warn("other users of this machine can enter {}: {}", folder, e.toString());
       }
     }
     return folder;

@@ -101,7 +101,7 @@ final class TcpNetwork implements Network {
       return;
     }
     UnixDomainSocketAddress socket = sockets.locate(own);
-    OwnerOnly.folder(socket.getPath().resolveSibling(""));
+    OwnerOnly.strictFolder(socket.getPath().resolveSibling(""));
     Files.deleteIfExists(socket.getPath());
     ChannelFuture bound =
         bind(new ServerBootstrap().channel(NioServerDomainSocketChannel.class), socket);

@@ -79,8 +79,19 @@ class SingleServerIT {
       assertThat(stranger.call("GET", "/v1/cluster", "").statusCode()).isEqualTo(401);
       assertThat(run(backUp(server, Programs.freshFolder("single-keys-backup"))))
           .contains("backed up 4 shards");
+    }
+
+    // It needs no operator's token, and no room for its description. And it closes its sockets.
+    Files.writeString(keys.resolve("operate.tokens"), "");
+    Files.createDirectories(dir.resolve("description.json.tmp/in-the-way"));
+    run("chmod", "g+rwx", dir.resolve("sockets"));
+    Process again = nearwatch(List.of("up", "--single", "--dir=" + dir, "--keys=" + keys)).start();
+    try (var lines = again.inputReader().lines()) {
+      assertThat(lines.anyMatch(line -> line.startsWith("ready "))).isTrue();
       assertThat(Files.getPosixFilePermissions(dir.resolve("sockets")))
           .allMatch(permission -> permission.name().startsWith("OWNER"));
+    } finally {
+      again.destroyForcibly().waitFor();
     }
   }
 
