@@ -195,8 +195,10 @@ record ClusterFile(
                 : type == String.class ? " must be text" : " must be an object");
   }
 
-  /** Replaces a file with pretty JSON, in one step that a power cut does not undo. */
-  /** It leaves a file alone that has that content, so that a start needs no room for it. */
+  /**
+   * Replaces a file with pretty JSON, in one step that a power cut does not undo. One that has that
+   * content is left alone, so that a start needs no room for it.
+   */
   static void writeJson(Path file, Object content) throws IOException {
     String text = JSON.writerWithDefaultPrettyPrinter().writeValueAsString(content) + "\n";
     if (!Files.exists(file) || !Arrays.equals(Files.readAllBytes(file), text.getBytes(UTF_8))) {
