@@ -1,9 +1,9 @@
 package org.nearwatch.feed;
 
 import java.util.ArrayDeque;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
@@ -77,8 +77,8 @@ public final class FeedReader {
   private final Loop.Timer watch;
   private final Dissent dissent = new Dissent();
 
-  /** The sources whose last answer, since the last tick, was of a hole. */
-  private final Set<Address> holed = new HashSet<>();
+  /** The sources whose last answer, since the last tick, was of a hole, and the end of each. */
+  private final Map<Address, Long> holed = new HashMap<>();
 
   private List<Address> sources;
   private @Nullable Stream current;
@@ -121,6 +121,11 @@ public final class FeedReader {
   /** The end of the last tick delivered, or the position asked for. */
   public long position() {
     return position;
+  }
+
+  /** In {@link Listener#onHole}, the first position after which some source has the feed again. */
+  public long holeEnd() {
+    return holed.values().stream().mapToLong(end -> end).min().orElse(0);
   }
 
   /** Whence it reads just now, if from anywhere. */
@@ -311,10 +316,10 @@ public final class FeedReader {
         long oldest = in.varlong();
         trimmedTo = trimmedTo < 0 ? oldest : Math.min(trimmedTo, oldest);
       }
-      var _ = reply == Reply.HOLE ? holed.add(address) : holed.remove(address);
+      var _ = reply == Reply.HOLE ? holed.put(address, in.varlong()) : holed.remove(address);
       if (reply != Reply.TICKS || (equals(candidate) && askedForNewest && position != NEWEST)) {
         fail(this);
-        if (!closed && current == null && holed.containsAll(sources)) {
+        if (!closed && current == null && holed.keySet().containsAll(sources)) {
           listener.onHole();
         }
         return;

@@ -14,7 +14,8 @@ import org.nearwatch.core.wire.Format;
  *   TICKS          one or more ticks
  *   TRIMMED        the oldest position: the log no longer has what was asked for
  *   ELSEWHERE      this source cannot serve it, though another may
- *   HOLE           this source has a hole there, and has found no sound copy of it
+ *   HOLE           where that ends: this source has a hole there, and has found no sound copy of it.
+ *                  Before 0.7.0 it gave the oldest position
  * </pre>
  */
 public final class ReadProtocol {

@@ -44,6 +44,9 @@ public final class AlertReaders {
     oldest = Math.max(Math.max(kept, leaptTo), horizon(plan, roster));
     feedEnd = end;
     clients.forEach(client -> client.feedTrimmed(trimmed));
+    long whole = roster.oldestPosition().orElse(0);
+    long holes = whole > roster.trimmedPosition().orElse(0) ? whole : 0;
+    clients.forEach(client -> client.feedHasHolesThrough(holes));
   }
 
   /** Before this, no holder of some shard knows what the searches were. One that is down may. */

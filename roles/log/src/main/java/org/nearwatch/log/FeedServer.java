@@ -166,7 +166,7 @@ public final class FeedServer {
     private void sendRead(List<Tick> ticks) {
       reading = false;
       if (ticks.isEmpty()) {
-        refuse(source.hasHoleAfter(after) ? Reply.HOLE : Reply.ELSEWHERE);
+        refuse(source.holeEndAfter(after) > 0 ? Reply.HOLE : Reply.ELSEWHERE);
         return;
       }
       int bytes =
@@ -179,7 +179,8 @@ public final class FeedServer {
     }
 
     void refuse(Reply reply) {
-      link.send(new WireWriter().u8(reply.ordinal()).varint(Math.max(0, source.oldestPosition())));
+      long next = reply == Reply.HOLE ? source.holeEndAfter(after) : source.oldestPosition();
+      link.send(new WireWriter().u8(reply.ordinal()).varint(Math.max(0, next)));
       link.close();
       cursors.remove(this);
     }

@@ -58,12 +58,13 @@ final class StoredTicks implements TickSource {
   }
 
   @Override
-  public boolean hasHoleAfter(long after) {
+  public long holeEndAfter(long after) {
     Ledger ledger = keeper.ledger();
-    return ledger != null
-        && holds(after)
-        && after < position()
-        && ledger.ticks().segmentAfter(after).holeAfter(after) != null;
+    Hole hole =
+        ledger != null && holds(after) && after < position()
+            ? ledger.ticks().segmentAfter(after).holeAfter(after)
+            : null;
+    return hole == null ? 0 : hole.end();
   }
 
   @Override

@@ -17,9 +17,9 @@ public interface TickSource {
     return after >= oldestPosition();
   }
 
-  /** Whether the tick after a position that it {@link #holds} is damaged, with no sound copy. */
-  default boolean hasHoleAfter(long after) {
-    return false;
+  /** The end of the damage, with no sound copy, that follows a position; 0 if none does. */
+  default long holeEndAfter(long after) {
+    return 0;
   }
 
   /**

@@ -100,6 +100,36 @@ class AlertRetentionTest {
   }
 
   @Test
+  void aReaderIsToldOfAHoleInEveryLogAndGoesOnBehindIt() {
+    var run = new AlertRun(1, settings -> settings);
+    Simulation simulation = run.simulation;
+    simulation.calm();
+    simulation.world.runFor(20_000);
+    run.settle();
+    List<SimDisk> disks =
+        simulation.cluster.all(Role.LOG).stream()
+            .map(log -> simulation.cluster.machine(log).disk())
+            .toList();
+    List<String> files =
+        disks.getFirst().list().stream().filter(name -> name.startsWith("ticks-")).toList();
+    String file = files.get(files.size() / 2);
+    disks.forEach(disk -> disk.flipBit(file, 50, 3));
+    for (NodeSpec store : simulation.cluster.all(Role.STORE)) {
+      simulation.cluster.machine(store).kill();
+      simulation.cluster.start(store);
+      simulation.world.runFor(5000);
+    }
+    long gone = simulation.trace.counts().getOrDefault("alerts: gone", 0L);
+    long before = Long.parseLong(file.substring("ticks-".length())) - 20;
+    long end = simulation.feed.end();
+
+    run.readers.getFirst().goBackTo(before);
+
+    simulation.world.await("the reader", 60_000, () -> run.readers.getFirst().progress() >= end);
+    assertThat(simulation.trace.counts().get("alerts: gone")).isEqualTo(gone + 1);
+  }
+
+  @Test
   void operatorsAreWarnedIfErasureCutsTheRetentionShort() {
     var run = new AlertRun(1, settings -> settings.with(Setting.ERASE_SECONDS, 86_400));
     run.simulation.calm();

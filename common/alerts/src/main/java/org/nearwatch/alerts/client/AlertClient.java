@@ -35,6 +35,7 @@ public final class AlertClient {
   private final int mostStreams;
   private final List<AlertStream> streams = new ArrayList<>();
   private LongPredicate rest = _ -> false;
+  private volatile long holesThrough;
   private Plan plan = Plan.EMPTY;
   private long feedEnd;
   private volatile long trimmed;
@@ -109,6 +110,15 @@ public final class AlertClient {
 
   Plan plan() {
     return plan;
+  }
+
+  /** Where the last hole ends that every log node may have, or 0. Safe on any thread. */
+  public void feedHasHolesThrough(long position) {
+    holesThrough = position;
+  }
+
+  long holesThrough() {
+    return holesThrough;
   }
 
   long oldest() {

@@ -4,10 +4,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.alerts.protocol.AlertFrame;
 import org.nearwatch.alerts.protocol.AlertPlace;
 import org.nearwatch.alerts.protocol.AlertProtocol;
 import org.nearwatch.changes.protocol.Part;
+import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Plan;
@@ -36,7 +38,11 @@ public final class AlertStream {
   /** A reader that has stopped is sent no more than so many. */
   private static final int MOST_UNREAD_PROGRESS = 64;
 
+  /** It asks the log about a hole after standing for so long, and waits as long for the answer. */
+  private static final long HOLE_MILLIS = 1000;
+
   private final AlertClient client;
+  private final Env env;
   private final Loop loop;
   private final AlertSink sink;
   private final List<AlertLine> lines = new ArrayList<>();
@@ -45,6 +51,7 @@ public final class AlertStream {
 
   private final Backlog backlog = new Backlog();
 
+  private @Nullable HoleProbe probe;
   private long known;
   private long progressAtMillis = Long.MIN_VALUE / 2;
   private int unreadProgress;
@@ -54,6 +61,7 @@ public final class AlertStream {
   AlertStream(AlertClient client, Env env, long after, Part part, AlertSink sink) {
     this.client = client;
     this.sink = sink;
+    this.env = env;
     loop = env.loop();
     known = after;
     openedAtMillis = loop.nowMillis();
@@ -82,8 +90,13 @@ public final class AlertStream {
     } else if (isOvertaken(client.trimmed())) {
       gone(client.trimmed());
       return;
+    } else if (probe != null && probe.after == known && probe.foundHole()) {
+      gone(probe.holeEnd(Math.max(known + 1, client.holesThrough())));
+      return;
     }
     lines.forEach(line -> line.review(plan, client.feedEnd()));
+    probeIfStuck(plan);
+    startIfAnswered();
     if (isStarted) {
       tellProgress();
     } else if (loop.nowMillis() - openedAtMillis > START_MILLIS) {
@@ -104,7 +117,37 @@ public final class AlertStream {
     } else {
       taken.run();
     }
-    if (!isStarted && lines.stream().allMatch(AlertLine::isAnswered)) {
+    startIfAnswered();
+  }
+
+  /** A reader is first given all that precedes a hole. Its resume is then refused at the start. */
+  private void probeIfStuck(Plan plan) {
+    boolean stands =
+        !isStarted
+            || (unreadProgress == 0
+                && mostStalled().complete() == known
+                && mostStalled().stalledMillis() > HOLE_MILLIS);
+    if (known < client.holesThrough()
+        && stands
+        && (probe == null || probe.after != known)
+        && !plan.withRole(Role.LOG).isEmpty()) {
+      closeProbe();
+      probe = new HoleProbe(env, plan, known);
+    }
+  }
+
+  private void closeProbe() {
+    if (probe != null) {
+      probe.close();
+    }
+  }
+
+  private void startIfAnswered() {
+    boolean mayMeetHole =
+        probe != null
+            && (probe.foundHole() || !probe.isAnswered())
+            && loop.nowMillis() - openedAtMillis < HOLE_MILLIS;
+    if (!isStarted && !mayMeetHole && lines.stream().allMatch(AlertLine::isAnswered)) {
       isStarted = true;
       sink.started(this);
       progressAtMillis = loop.nowMillis();
@@ -180,6 +223,7 @@ public final class AlertStream {
     if (!isClosed) {
       isClosed = true;
       timer.cancel();
+      closeProbe();
       backlog.close();
       lines.forEach(AlertLine::close);
       client.closed(this);

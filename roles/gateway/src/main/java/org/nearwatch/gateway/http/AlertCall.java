@@ -97,8 +97,8 @@ final class AlertCall implements AlertSink {
   public void gone(long oldest) {
     queue.fail(
         refusal(
-            "the feed or the searches from there are no longer kept, or the feed ends at a restore"
-                + " or a forced recovery",
+            "the feed or the searches from there are damaged or no longer kept, or the feed ends at"
+                + " a restore or a forced recovery",
             Math.max(oldest, shared.node().alertReaders().oldest())));
   }
 }
