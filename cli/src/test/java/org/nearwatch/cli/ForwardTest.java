@@ -3,6 +3,7 @@ package org.nearwatch.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
@@ -33,6 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nearwatch.client.Json;
+import org.nearwatch.client.Nearwatch;
 
 /** The command between a scripted gateway, which ends each run with a 403, and a webhook. */
 @Timeout(120)
@@ -134,6 +136,34 @@ class ForwardTest {
   }
 
   @Test
+  void aFirstPlaceThatIsRefusedIsNotSaved() throws Exception {
+    streams.addAll(List.of(GONE, progress(9)));
+    forward("--state DIR/state --after 700");
+    forward("--state DIR/state --after 7");
+    forward("--state DIR/state --after 7");
+
+    assertThat(asked).contains("part=0/1&after=7").endsWith("part=0/1&run=r&after=9");
+    assertThat(err.toString()).containsOnlyOnce("--after counts only at a first start");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--part 0/65537, at most 65536",
+    "--webhook localhost/hush --state DIR/state --secret-file DIR/secret, a URL such as",
+    "--webhook http://shop_web:1 --state DIR/state --secret-file DIR/secret, no underscore"
+  })
+  void aWrongOptionExitsWith2SoThatNoSupervisorTriesItAgain(String options, String message) {
+    assertThat(forward(options)).isEqualTo(2);
+    assertThat(err.toString()).contains(message);
+  }
+
+  @Test
+  void aGatewayWithAnUnderscoreIsRefusedForThat() {
+    assertThatThrownBy(() -> Nearwatch.at("http://search_api:1"))
+        .hasMessageContaining("underscore");
+  }
+
+  @Test
   void anOutputThatFailsEndsItBeforeThePlaceMoves() throws Exception {
     streams.add(progress(7) + alerts(event(8, 1)) + progress(9));
     printer.close();
@@ -186,7 +216,7 @@ class ForwardTest {
     assertThat(folder.resolve("given")).hasContent(String.valueOf(given));
   }
 
-  private void forward(String options) {
+  private int forward(String options) {
     String host = "127.0.0.1:" + server.getAddress().getPort();
     String[] args =
         Stream.of(("forward --url URL " + options).split(" "))
@@ -194,7 +224,9 @@ class ForwardTest {
             .map(word -> word.replace("DIR", folder.toString()))
             .toArray(String[]::new);
     var command = Main.commandLine(args, List.of());
-    assertThat(command.setOut(printer).setErr(new PrintWriter(err)).execute(args)).isNotZero();
+    int status = command.setOut(printer).setErr(new PrintWriter(err)).execute(args);
+    assertThat(status).isNotZero();
+    return status;
   }
 
   private String state() throws IOException {

@@ -32,6 +32,9 @@ public final class Forwarder {
   private final Consumer<String> notes;
   private volatile Outbox outbox;
 
+  /** Whether a gateway has begun a stream. A place that all refuse must not outlast this run. */
+  private volatile boolean hasBegun;
+
   public Forwarder(
       Nearwatch client,
       AlertQuery start,
@@ -105,7 +108,7 @@ public final class Forwarder {
 
   /** Saves the place before which all has been taken. Any thread may call it. */
   public synchronized void save() throws IOException {
-    if (file != null) {
+    if (file != null && hasBegun) {
       file.save(outbox.place());
     }
   }
@@ -124,6 +127,7 @@ public final class Forwarder {
     @Override
     public void onResumable(long position, @Nullable String run) {
       outbox.reached(at(position, run));
+      hasBegun = true;
       try {
         if (file != null && file.isEmpty()) {
           save();

@@ -16,6 +16,8 @@ import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -31,8 +33,23 @@ public final class Webhook implements Recipient {
   private static final long FIRST_PAUSE_MILLIS = 250;
   private static final long LONGEST_PAUSE_MILLIS = 30_000;
 
+  /** The JDK fails a 204 that announces a body, as Django's does, before any handler sees it. */
+  private static final String FULL_204 = "unexpected content length header with 204 response";
+
   /** A status of 0 is no answer. */
-  private record Outcome(int status, String words) {}
+  private record Outcome(int status, String words, Duration retryAfter) {
+    Outcome(int status, String words) {
+      this(status, words, Duration.ZERO);
+    }
+
+    static Outcome of(HttpResponse.ResponseInfo head) {
+      int status = head.statusCode();
+      String hint = status / 100 == 3 ? ", a redirect, which is not followed" : "";
+      String retryAfter = head.headers().firstValue("Retry-After").orElse("");
+      return new Outcome(
+          status, "answered " + status + hint, RetryAfter.of(retryAfter, Instant.now()));
+    }
+  }
 
   private final HttpClient http =
       HttpClient.newBuilder()
@@ -61,7 +78,12 @@ public final class Webhook implements Recipient {
     String rule = "--webhook must be a URL such as https://example.com/alerts";
     try {
       URI url = new URI(text);
-      if (!text.matches("(?i)https?://.+") || url.getHost() == null || url.getPort() > 65_535) {
+      if (url.getHost() == null && String.valueOf(url.getRawAuthority()).contains("_")) {
+        throw new IllegalArgumentException(
+            rule + ", whose host has no underscore; give the host an alias, or use its address");
+      } else if (!text.matches("(?i)https?://.+")
+          || url.getHost() == null
+          || url.getPort() > 65_535) {
         throw new IllegalArgumentException(rule);
       } else if (url.getRawUserInfo() != null) {
         throw new IllegalArgumentException(
@@ -101,7 +123,8 @@ public final class Webhook implements Recipient {
         return;
       }
       // Forwarders that have failed together should not return together.
-      long millis = ThreadLocalRandom.current().nextLong(pauseMillis * 3 / 4, pauseMillis);
+      long drawn = ThreadLocalRandom.current().nextLong(pauseMillis * 3 / 4, pauseMillis);
+      long millis = Math.max(drawn, outcome.retryAfter().toMillis());
       notes.accept(
           String.format(
               Locale.ROOT,
@@ -145,22 +168,36 @@ public final class Webhook implements Recipient {
             .header("webhook-signature", signer.sign(id, now, body))
             .POST(HttpRequest.BodyPublishers.ofByteArray(body))
             .build();
+    var head = new CompletableFuture<Outcome>();
     // A request's own timeout would not cover the answer's body.
-    var answer = http.sendAsync(request, HttpResponse.BodyHandlers.discarding());
+    var answer =
+        http.sendAsync(
+            request,
+            info -> {
+              head.complete(Outcome.of(info));
+              return HttpResponse.BodySubscribers.discarding();
+            });
+    // The status counts whatever becomes of the body, which is awaited only for the webhook's sake.
     try {
-      int status = answer.get(timeout.toMillis(), TimeUnit.MILLISECONDS).statusCode();
-      String hint = status / 100 == 3 ? ", a redirect, which is not followed" : "";
-      return new Outcome(status, "answered " + status + hint);
+      answer.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
     } catch (TimeoutException _) {
-      return new Outcome(0, "did not answer within " + timeout.toSeconds() + " s");
+      head.complete(new Outcome(0, "did not answer within " + timeout.toSeconds() + " s"));
     } catch (ExecutionException e) {
-      return new Outcome(
-          0,
-          e.getCause() instanceof ConnectException
-              ? "cannot be reached at " + url.getRawAuthority()
-              : "gave no answer: " + e.getCause());
+      head.complete(outcomeOf(Objects.requireNonNull(e.getCause())));
     } finally {
       answer.cancel(true);
     }
+    return head.join();
+  }
+
+  private Outcome outcomeOf(Throwable failure) {
+    if (FULL_204.equals(failure.getMessage())) {
+      return new Outcome(204, "answered 204");
+    }
+    return new Outcome(
+        0,
+        failure instanceof ConnectException
+            ? "cannot be reached at " + url.getRawAuthority()
+            : "gave no answer: " + failure);
   }
 }

@@ -1,21 +1,22 @@
 package org.nearwatch.cli.user;
 
+import java.io.FileDescriptor;
 import java.io.IOException;
-import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.changes.protocol.Part;
 import org.nearwatch.cli.forward.Forwarder;
 import org.nearwatch.cli.forward.PlaceFile;
+import org.nearwatch.cli.forward.Printer;
 import org.nearwatch.cli.forward.Recipient;
 import org.nearwatch.cli.forward.Webhook;
 import org.nearwatch.cli.forward.WebhookSigner;
 import org.nearwatch.client.AlertQuery;
-import org.nearwatch.client.Json;
 import org.nearwatch.client.Nearwatch;
 import org.nearwatch.values.Typed;
 import picocli.CommandLine.Command;
@@ -92,6 +93,9 @@ public final class ForwardCommand implements Callable<Integer> {
     try (PlaceFile file = state == null ? null : new PlaceFile(state);
         Nearwatch client = connection.open()) {
       AlertQuery start = file == null ? first : file.readOr(first);
+      if (after != null && !start.after().equals(first.after())) {
+        note("--after counts only at a first start, and " + state + " has a place");
+      }
       var forwarder = new Forwarder(client, start, recipient, file, this::note);
       Runtime.getRuntime().addShutdownHook(new Thread(() -> saveAtExit(forwarder)));
       forwarder.run(skipsLost);
@@ -105,6 +109,8 @@ public final class ForwardCommand implements Callable<Integer> {
     int count = given.matches() ? Integer.parseInt(given.group(2)) : 0;
     if (index >= count) {
       throw mistake("--part must be I/N with I from 0 to N - 1, such as 0/4; got " + part);
+    } else if (count > Part.MAX_COUNT) {
+      throw mistake("--part must be one of at most " + Part.MAX_COUNT + "; got " + part);
     } else if (after != null && after < 0) {
       throw mistake("--after must be a position, got " + after);
     }
@@ -113,7 +119,8 @@ public final class ForwardCommand implements Callable<Integer> {
 
   private Recipient recipient() throws IOException {
     if (webhook == null && secretFile == null) {
-      return this::print;
+      boolean isKept = state != null && Files.isRegularFile(Path.of("/dev/stdout"));
+      return new Printer(spec.commandLine().getOut(), isKept ? FileDescriptor.out::sync : () -> {});
     } else if (webhook == null) {
       throw mistake("--secret-file needs a --webhook");
     } else if (secretFile == null || state == null) {
@@ -123,24 +130,16 @@ public final class ForwardCommand implements Callable<Integer> {
     } else if (requests < 1 || requests > MOST_REQUESTS) {
       throw mistake("--requests must be 1 to " + MOST_REQUESTS + ", got " + requests);
     }
-    return new Webhook(
-        webhook,
-        new WebhookSigner(secretFile),
-        Duration.ofSeconds(timeoutSeconds),
-        requests,
-        this::note);
+    var signer = new WebhookSigner(secretFile);
+    try {
+      return new Webhook(webhook, signer, Duration.ofSeconds(timeoutSeconds), requests, this::note);
+    } catch (IllegalArgumentException e) {
+      throw mistake(String.valueOf(e.getMessage()));
+    }
   }
 
   private ParameterException mistake(String message) {
     return new ParameterException(spec.commandLine(), message + ".");
-  }
-
-  private void print(List<String> events) throws IOException {
-    PrintWriter out = spec.commandLine().getOut();
-    events.forEach(event -> out.append(Json.escape(event, Typed.UNPRINTABLE)).append('\n'));
-    if (out.checkError()) {
-      throw new IOException("the output is closed, or its disk is full");
-    }
   }
 
   /** So that a stop by a signal repeats less. */

@@ -325,7 +325,11 @@ public final class Nearwatch implements AutoCloseable {
     private Duration silence = Duration.ofSeconds(8);
 
     private Builder(List<String> given) {
-      if (given.isEmpty() || !given.stream().allMatch(Builder::isUrl)) {
+      if (given.stream().anyMatch(url -> url.matches("https?://[^/@]*_[^/@]*(/.*)?"))) {
+        throw new IllegalArgumentException(
+            "a gateway's host must have no underscore; give it an alias, or use its address; got "
+                + given);
+      } else if (given.isEmpty() || !given.stream().allMatch(Builder::isUrl)) {
         throw new IllegalArgumentException(
             "each gateway needs a URL such as http://127.0.0.1:7700, got " + given);
       }
