@@ -978,17 +978,20 @@ components:
       description: A GeoJSON Polygon or MultiPolygon of up to 500 points in all, or a box. It needs a store.
       oneOf:
         - type: object
-          additionalProperties: false
           required: [type, coordinates]
           properties: { type: { const: Polygon }, coordinates: { $ref: "#/components/schemas/Rings" }, bbox: { type: array, items: { type: number } } }
         - type: object
-          additionalProperties: false
           required: [type, coordinates]
           properties: { type: { const: MultiPolygon }, coordinates: { type: array, minItems: 1, items: { $ref: "#/components/schemas/Rings" } }, bbox: { type: array, items: { type: number } } }
         - type: object
           additionalProperties: false
           required: [bbox]
           properties: { bbox: { description: "West, south, east and north. It crosses the antimeridian if west is greater than east.", type: array, minItems: 4, maxItems: 4, items: { type: number } } }
+    Feature:
+      description: It stands for its geometry, which is all that a read shows.
+      type: object
+      required: [type, geometry]
+      properties: { type: { const: Feature }, geometry: { $ref: "#/components/schemas/Area" } }
     Language:
       description: Each word of `keywords`, `all` and `none` also finds its singular and plural.
       type: string
@@ -1040,7 +1043,7 @@ components:
         k: { oneOf: [{ $ref: "#/components/schemas/K" }, { type: "null" }] }
         within_m: { type: [number, "null"], exclusiveMinimum: 0 }
         where: { oneOf: [{ $ref: "#/components/schemas/Where" }, { type: "null" }] }
-        area: { oneOf: [{ $ref: "#/components/schemas/Area" }, { type: "null" }] }
+        area: { oneOf: [{ $ref: "#/components/schemas/Area" }, { $ref: "#/components/schemas/Feature" }, { type: "null" }] }
         all: { oneOf: [{ $ref: "#/components/schemas/All" }, { type: "null" }] }
         none: { oneOf: [{ $ref: "#/components/schemas/Keywords" }, { type: "null" }] }
         language:

@@ -4,10 +4,13 @@ import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.geo.Area;
@@ -20,12 +23,16 @@ import org.nearwatch.gateway.Problem;
 /**
  * A subscribe's {@code area}.
  *
- * @param json as reads show it, which is as it was given but for spaces and the members' order
+ * @param json as reads show it, which is the geometry as it was given, but for spaces, the members'
+ *     order, and members that say nothing
  */
 record AreaField(Area area, String json) {
   private static final String RULE = "a GeoJSON Polygon or MultiPolygon, or an object with bbox";
   private static final String BBOX_RULE = "[west, south, east, north], in degrees";
   private static final String POINT_RULE = "[lon, lat], in degrees";
+
+  private static final Pattern WGS_84 =
+      Pattern.compile("(?i)^null$|CRS:?84\"|EPSG[^\"]*[:/]4326\"");
 
   /** A number, or an array of these. The type may follow the coordinates whose depth it gives. */
   private record Nest(@Nullable String number, List<Nest> parts) {
@@ -77,37 +84,85 @@ record AreaField(Area area, String json) {
     }
   }
 
-  /** GeoJSON lets a polygon have its bbox beside it, which then says nothing more. */
-  static AreaField read(ObjectReader value) throws IOException {
-    SortedMap<String, String> json = new TreeMap<>();
-    SortedMap<String, Nest> arrays = new TreeMap<>();
-    value.forEachAttribute(
-        Integer.MAX_VALUE,
-        name -> {
-          if (name.equals("type")) {
-            value.requireString();
-            if (!List.of("Polygon", "MultiPolygon").contains(value.parser.getText())) {
-              throw value.broken("Polygon or MultiPolygon");
-            }
-            json.put(name, '"' + value.parser.getText() + '"');
-          } else if (name.equals("coordinates") || name.equals("bbox")) {
-            Nest nest = Nest.read(value);
-            arrays.put(name, nest);
-            json.put(name, nest.json());
-          } else {
-            throw Problem.invalid("area", RULE, "one with " + Problem.quote(name));
+  /** The members of one GeoJSON object that count. Its type may come after the others. */
+  private static final class Members {
+    final SortedMap<String, String> json = new TreeMap<>();
+    final Map<String, Nest> arrays = new HashMap<>();
+    @Nullable String type;
+    @Nullable String foreign;
+    @Nullable AreaField geometry;
+
+    void read(String name, ObjectReader value, boolean mayBeFeature) throws IOException {
+      switch (name) {
+        case "type" -> {
+          value.requireString();
+          type = value.parser.getText();
+          if (!type.matches(mayBeFeature ? "(Multi)?Polygon|Feature" : "(Multi)?Polygon")) {
+            throw value.broken("Polygon or MultiPolygon");
           }
-        });
-    String type = json.get("type");
-    Nest coordinates = arrays.get("coordinates");
-    Nest bbox = arrays.get("bbox");
-    String shown = FilterFields.object(json, "{", "}");
-    if (type != null && coordinates != null) {
-      return new AreaField(new Area(polygons(coordinates, type.contains("Multi"))), shown);
-    } else if (bbox != null && json.size() == 1) {
-      return new AreaField(new Area(bounds(bbox)), shown);
+          json.put(name, '"' + type + '"');
+        }
+        case "coordinates", "bbox" -> {
+          Nest nest = Nest.read(value);
+          arrays.put(name, nest);
+          json.put(name, nest.json());
+        }
+        case "crs" -> requireDegrees(value);
+        case "geometry" -> {
+          if (!mayBeFeature) {
+            throw value.broken("left out, since a geometry has none of its own");
+          }
+          geometry = AreaField.read(value, /* mayBeFeature= */ false);
+        }
+        default -> {
+          foreign = name;
+          value.parser.skipChildren();
+        }
+      }
     }
-    throw Problem.invalid("area", RULE, "one with no " + (type == null ? "type" : "coordinates"));
+  }
+
+  /** GeoJSON lets a polygon have its bbox and other members beside it, which say nothing more. */
+  static AreaField read(ObjectReader value) throws IOException {
+    return read(value, /* mayBeFeature= */ true);
+  }
+
+  private static AreaField read(ObjectReader value, boolean mayBeFeature) throws IOException {
+    var given = new Members();
+    value.forEachAttribute(Integer.MAX_VALUE, name -> given.read(name, value, mayBeFeature));
+    Nest coordinates = given.arrays.get("coordinates");
+    Nest bbox = given.arrays.get("bbox");
+    String shown = FilterFields.object(given.json, "{", "}");
+    if (given.type == null && given.foreign != null) {
+      throw Problem.invalid("area", RULE, "one with " + Problem.quote(given.foreign));
+    } else if (given.type == null) {
+      if (bbox == null || coordinates != null || given.geometry != null) {
+        throw Problem.invalid("area", RULE, "one with no type");
+      }
+      return new AreaField(new Area(bounds(bbox)), shown);
+    } else if (given.type.equals("Feature")) {
+      if (given.geometry == null) {
+        throw Problem.invalid("area", RULE, "a Feature with no geometry");
+      }
+      return given.geometry;
+    } else if (coordinates == null) {
+      throw Problem.invalid("area", RULE, "one with no coordinates");
+    }
+    return new AreaField(new Area(polygons(coordinates, given.type.contains("Multi"))), shown);
+  }
+
+  /**
+   * The older GeoJSON names its system of coordinates. In any other, the numbers mean elsewhere.
+   */
+  private static void requireDegrees(ObjectReader value) throws IOException {
+    var crs = new JsonOut();
+    value.copyTo(crs);
+    if (!WGS_84.matcher(crs.toString()).find()) {
+      throw Problem.invalid(
+          "area.crs",
+          "WGS 84 (convert the coordinates to EPSG:4326)",
+          Problem.shorten(crs.toString()));
+    }
   }
 
   private static Bounds bounds(Nest bbox) {

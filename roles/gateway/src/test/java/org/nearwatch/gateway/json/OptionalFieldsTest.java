@@ -397,6 +397,39 @@ class OptionalFieldsTest {
         .isEqualTo(search(fields.formatted("de")).record());
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'type':'Feature','id':7,'properties':{'a':[1]},'bbox':[0,0,1,1],'geometry':{GEOMETRY}}",
+        "{'geometry':{GEOMETRY},'properties':null,'type':'Feature'}",
+        "{'title':'mine',GEOMETRY,'crs':{'type':'name','properties':{'name':'EPSG:4326'}}}",
+        "{GEOMETRY,'crs':{'type':'name','properties':{'name':'urn:ogc:def:crs:OGC:1.3:CRS84'}}}"
+      })
+  void anAreaMayComeAsMapsExportIt(String wrapped) {
+    assertThat(searchIn(wrapped).record()).isEqualTo(searchIn("{GEOMETRY}").record());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          {GEOMETRY,'crs':{'type':'name','properties':{'name':'EPSG:3857'}}} | must be WGS 84
+          {'type':'Feature','bbox':[0,0,1,1]}                                | no geometry
+          {'type':'Feature','geometry':{'type':'Point','coordinates':[0,0]}} | Point
+          {'type':'Feature','geometry':{'geometry':{GEOMETRY}}}              | none of its own
+          {'bbox':[0,0,1,1],'radius':5}                                      | radius
+          """)
+  void butNoneThatIsInDoubt(String area, String cause) {
+    assertThatThrownBy(() -> searchIn(area)).hasMessageContaining(cause);
+  }
+
+  private Write searchIn(String area) {
+    String geometry = "'type':'Polygon','coordinates':[[[0,0],[1,0],[0,1]]]";
+    return search(("'k':1,'area':" + area.replace("GEOMETRY", geometry)).replace('\'', '"'));
+  }
+
   @Test
   void aRespellTakesAwayTheFormsThatAreOtherWords() throws IOException {
     byte[] today =
