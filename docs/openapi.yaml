@@ -1049,6 +1049,7 @@ components:
         language:
           description: A Language, or a tag that begins with one, such as de-DE or pt_BR.
           type: [string, "null"]
+          pattern: "^([Dd][Ee]|[Ee][NnSs]|[Ff][Rr]|[Ii][Tt]|[Nn][Ll]|[Pp][Tt])([-_].*)?$"
         existing: { type: [boolean, "null"] }
         alert: { oneOf: [{ $ref: "#/components/schemas/Alerting" }, { type: "null" }] }
         paused: { type: [boolean, "null"] }
