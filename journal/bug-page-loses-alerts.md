@@ -13,7 +13,9 @@
 | Read again from the search's beginning at each visit | It reads everybody's alerts since then, and gets 410 after a day |
 | **Keep the place, the latest ten and a count together in local storage** | Chosen. Tabs overwrite each other's, which is harmless, since each is whole as of its place |
 
-An alert becomes a mere count only once the place is past it, or a repeat would be counted twice. A search that alerts now gets another `k` in place, so no alert falls between two subscriptions.
+An alert becomes a mere count only once the place is past it, or a repeat would be counted twice. A search that only gets another `k` carries on the list of the one that it replaces, and takes the alerts of both ids.
+
+**A wrong first try** changed `k` in place, by a `PUT`. A tester of the fix reloaded before the answer, and the page then listed 2 posts under a form that said 5. A new subscription has no such moment of doubt.
 
 ## The area
 

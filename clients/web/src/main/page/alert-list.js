@@ -12,7 +12,7 @@ import { Stored } from "./stored.js";
 /**
  * @typedef {object} Inbox All of one search's alerts up to a place, and any that have come since. Tabs overwrite each
  *   other's, which loses nothing, since each is whole.
- * @property {string} id
+ * @property {string} id Its first subscription's.
  * @property {ResumePoint} [place]
  * @property {PostAlerts[]} events The newest first, each with only this search's alert.
  * @property {number} earlier How many more there were.
@@ -29,6 +29,8 @@ export class AlertList {
   #stored;
   /** @type {Inbox} */
   #inbox = { id: "", events: [], earlier: 0 };
+  /** @type {string[]} The subscriptions that the search has had. Each began before the last ended. */
+  #ids = [];
   #isUnbounded = true;
   /** @type {Watch | undefined} */
   #stream;
@@ -51,7 +53,8 @@ export class AlertList {
    * @param {Search | undefined} search
    */
   follow(search) {
-    const id = search?.alert ? search.id : "";
+    this.#ids = search?.alert ? [...(search.former ?? []), search.id] : [];
+    const id = this.#ids.at(0) ?? "";
     const kept = this.#stored.get();
     const place = search?.since === undefined ? undefined : { after: search.since };
     this.#inbox = kept?.id === id ? kept : { id, place, events: [], earlier: 0 };
@@ -106,8 +109,8 @@ export class AlertList {
 
   /** @param {PostAlerts} event */
   #add({ post, previous, alerts }) {
-    const { id, events } = this.#inbox;
-    const own = alerts.filter((alert) => alert.id === id);
+    const { events } = this.#inbox;
+    const own = alerts.filter(({ id }) => this.#ids.includes(id));
     if (own.length === 0 || events.some((each) => each.post.position === post.position)) return;
     events.push({ post, previous, alerts: own });
     events.sort((a, b) => b.post.position - a.post.position);

@@ -92,9 +92,7 @@ export class Nearest {
     // A stream that was resumed waits for its position, which another cluster may never reach.
     this.liveness.onUnknown = () => this.#watch(this.#current?.search);
     addEventListener("storage", ({ key }) => {
-      if (!this.#searches.isKey(key)) return;
-      const [newest, shown] = [this.#searches.all().at(-1), this.#current?.search];
-      if (newest?.id !== shown?.id || newest?.k !== shown?.k) this.resume();
+      if (this.#searches.isKey(key) && this.#searches.all().at(-1)?.id !== this.#current?.search.id) this.resume();
     });
     session.onToken = () => this.resume();
   }
@@ -135,11 +133,8 @@ export class Nearest {
     this.#asked++;
     say("problem", "");
     const current = this.#current;
-    if (!current || current.search.id === this.#stopping) {
+    if (!current || current.search.id === this.#stopping || !isSameSearch(wish, current.search)) {
       this.#subscribe(wish);
-    } else if (!isSameSearch(wish, current.search)) {
-      const keepsAlerts = wish.alert && isSameSearch({ ...wish, k: current.search.k }, current.search);
-      this.#subscribe(wish, keepsAlerts ? current.search : undefined);
     } else if (current.hasFailed) {
       this.#watch(current.search);
     } else {
@@ -151,9 +146,8 @@ export class Nearest {
   /**
    * The old subscription and its list stay until the new one is stored.
    * @param {Subscription} wish
-   * @param {Search} [changed] The one to change in place, so that its alerts go on without a gap.
    */
-  async #subscribe(wish, changed) {
+  async #subscribe(wish) {
     const asked = this.#asked;
     byId("ask").ariaBusy = "true";
     const puzzling = setTimeout(
@@ -161,14 +155,9 @@ export class Nearest {
       PUZZLING_MS,
     );
     try {
-      if (changed) {
-        await this.#session.client.resubscribe(changed.id, wish);
-        if (changed.id === this.#current?.search.id) this.#replace({ ...changed, k: wish.k });
-      } else {
-        const { id, position } = await this.#session.client.subscribe(wish);
-        if (asked === this.#asked) this.#replace({ ...wish, id, since: position });
-        else this.#drop(id);
-      }
+      const { id, position } = await this.#session.client.subscribe(wish);
+      if (asked === this.#asked) this.#replace({ ...wish, id, since: position, ...this.#heritageOf(wish) });
+      else this.#drop(id);
     } catch (failure) {
       if (asked !== this.#asked) return;
       byId("ask").ariaBusy = "false";
@@ -176,6 +165,16 @@ export class Nearest {
     } finally {
       clearTimeout(puzzling);
     }
+  }
+
+  /**
+   * A search that differs only in the length of its list carries on the alerts of the last.
+   * @param {Subscription} wish
+   */
+  #heritageOf(wish) {
+    const last = this.#current?.search;
+    if (!last?.alert || !isSameSearch({ ...wish, k: last.k }, last)) return {};
+    return { since: last.since, former: [...(last.former ?? []), last.id] };
   }
 
   #unchanged() {
@@ -212,7 +211,7 @@ export class Nearest {
   #replace(search) {
     const older = new Set([this.#current?.search, ...this.#searches.all()].map((each) => each?.id));
     this.#searches.add(search);
-    for (const id of older) if (id && id !== search.id) this.#drop(id);
+    for (const id of older) if (id) this.#drop(id);
     this.#watch(search);
   }
 

@@ -4,7 +4,7 @@
 import { Stored } from "./stored.js";
 
 /** @import { Subscription } from "./search-form.js" */
-/** @typedef {Subscription & {id: string, since?: number, turn?: number}} Search */
+/** @typedef {Subscription & {id: string, since?: number, former?: string[], turn?: number}} Search */
 
 export class Searches {
   #prefix;

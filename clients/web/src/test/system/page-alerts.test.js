@@ -63,7 +63,8 @@ test("the page's alerts and area", async (t) => {
 
   await t.test("keeps them when only the length of the list changes", async () => {
     await page.fill("#k", "3");
-    await Promise.all([page.click("#watch"), putBikes(4)]);
+    await Promise.all([replacing(() => page.click("#watch")), putBikes(4)]);
+    await putBikes(4);
     await until(async () => assert.equal(await page.locator("#matches li:not(.gone)").count(), 3));
     await expectAlerts();
     await page.reload();
