@@ -114,6 +114,19 @@ class FirstDeltasTest {
     assertOnlyTheNearerIsSent();
   }
 
+  @Test
+  @KnownBug(
+      value = "a post and the one that it replaces both count as live at its position",
+      failsWith = "[matches sent] expected: 1 but was: 2")
+  void thoughTheNearerOneReusesTheIdOfAMatch() {
+    byte[] post = Records.post(0, 1, "lamp".getBytes(UTF_8), Traffic.bodyWithId("2", new byte[4]));
+    bazaar.write(new Write(post, "again".getBytes(UTF_8)));
+    bazaar.world.runFor(2000);
+    watch(resumed);
+
+    assertOnlyTheNearerIsSent();
+  }
+
   /** Gives a position before the sleep. */
   private long sleep() {
     long end = bazaar.feed.end();

@@ -29,6 +29,7 @@ import org.nearwatch.gateway.Keeping;
 import org.nearwatch.gateway.Problem;
 import org.nearwatch.gateway.Seal;
 import org.nearwatch.storage.Stored;
+import org.nearwatch.testkit.KnownBug;
 
 /** Attributes, expiries and filters, from JSON to records and back. */
 class OptionalFieldsTest {
@@ -423,6 +424,17 @@ class OptionalFieldsTest {
           """)
   void butNoneThatIsInDoubt(String area, String cause) {
     assertThatThrownBy(() -> searchIn(area)).hasMessageContaining(cause);
+  }
+
+  @Test
+  @KnownBug(value = "an area has at most 500 points", failsWith = "at most 500 points")
+  void theOutlineOfADistrictCanBeAnArea() {
+    String ring =
+        IntStream.range(0, 2000)
+            .mapToObj(i -> "[13.%04d,52.%04d]".formatted(i, i % 7))
+            .collect(Collectors.joining(","));
+
+    assertThat(searchIn("{'type':'Polygon','coordinates':[[" + ring + "]]}").record()).isNotEmpty();
   }
 
   private Write searchIn(String area) {
