@@ -81,3 +81,9 @@ Two jobs of that run failed:
 No restart in turn has been seen to pass on two cores: one failed beside a benchmark, and two were stopped before their end.
 
 `StoredClusterIT` still takes over four minutes. Its releases share their ports, so to split it would gain nothing.
+
+## 0.7.0: a host that withholds half
+
+For over half an hour, the host gave the 32 cores only 41 to 58% of the time that they asked for. A lane of three cores then has less than the two on which the tests must pass.
+`bin/test` now measures that share during its build, and runs fewer lanes with more cores each, down to seven. Five would restore each lane's time in full, but by an estimate from the jobs' times the run would then take over 80 minutes.
+No test's limits or load have changed, and on a host that withholds nothing there are ten lanes as before.
