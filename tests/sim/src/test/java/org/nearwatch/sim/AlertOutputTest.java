@@ -75,6 +75,7 @@ class AlertOutputTest {
   }
 
   @Test
+<<<<<<< ours
   void theRoomIsGivenOutOnlyOnceWhileTheStoreIsDown() {
     assertThat(subscribe(bazaar.gateway, "rug")).isNotNull();
     postLamps();
@@ -87,6 +88,23 @@ class AlertOutputTest {
     }
 
     assertThat(taken).hasSizeBetween(1, ROOM * 5 / 4 / bazaar.cluster.all(Role.GATEWAY).size());
+=======
+  @KnownBug(
+      value = "one refusal stands for all the searches of a request",
+      failsWith = "[the narrow search's outcome]")
+  void aBroadSearchFailsAlone() {
+    assertThat(subscribe(bazaar.gateway, "rug")).isNotNull();
+    postLamps();
+    bazaar.world.runFor(10_000);
+    subscribeUntilRefused("lamp", 2 * ROOM);
+    List<Write> both = List.of(search("rug"), search("lamp"));
+    List<Outcome> outcomes = new ArrayList<>();
+
+    bazaar.cluster.call(bazaar.gateway, node -> node.write(both, outcomes::addAll));
+    bazaar.world.runFor(2000);
+
+    assertThat(outcomes).as("the narrow search's outcome").first().matches(Outcome::isInFeed);
+>>>>>>> theirs
   }
 
   @Test
@@ -146,8 +164,7 @@ class AlertOutputTest {
     bazaar.world.after(1000 / LAMPS_A_SECOND, this::postLamps);
   }
 
-  /** Null if it is refused. */
-  private @Nullable SubscriptionKey subscribe(NodeSpec gateway, String word) {
+  private static Write search(String word) {
     byte[] none = {};
     var facts =
         new SubscribeFacts(
@@ -159,8 +176,12 @@ class AlertOutputTest {
             none,
             none,
             Tags.NONE.with(Tags.Tag.ALERT, none));
-    var write =
-        new Write(Records.subscribe(0, 0, 0, word.getBytes(UTF_8), facts, new byte[4]), null);
+    return new Write(Records.subscribe(0, 0, 0, word.getBytes(UTF_8), facts, new byte[4]), null);
+  }
+
+  /** Null if it is refused. */
+  private @Nullable SubscriptionKey subscribe(NodeSpec gateway, String word) {
+    Write write = search(word);
     List<Outcome> outcomes = new ArrayList<>();
     List<Problem> refusals = new ArrayList<>();
     bazaar.cluster.call(
