@@ -15,6 +15,7 @@ import java.util.function.LongConsumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.alerts.client.AlertClient;
 import org.nearwatch.changes.gateway.ChangeClient;
@@ -74,6 +75,13 @@ public final class GatewayNode implements Node {
 
   /** It leaves a write time for the log, before its client gives the gateway up. */
   private static final long STORE_PATIENCE_MILLIS = 3000;
+
+  private static final Outcome TOO_MANY =
+      new Outcome(
+          Outcome.Status.OVER_SHARE,
+          0,
+          null,
+          "the cluster has no room for so many subscriptions at once; nothing was stored");
 
   private static final long REVIEW_MILLIS = 50;
 
@@ -314,6 +322,16 @@ public final class GatewayNode implements Node {
     }
     int subscribes = Write.countSearches(writes);
     RoomGate.Price price = RoomGate.Price.of(writes);
+    int fitting = room.fitting(writes, price);
+    if (fitting < writes.size()) {
+      List<Outcome> rest = Collections.nCopies(writes.size() - fitting, TOO_MANY);
+      return write(
+          payer,
+          writes.subList(0, fitting),
+          takenMillis,
+          isAwaited,
+          outcomes -> done.accept(Stream.concat(outcomes.stream(), rest.stream()).toList()));
+    }
     RoomGate.Refusal ofStore = subscribes == 0 ? null : fullDisks.refusalOfSubscribes();
     RoomGate.Refusal noRoom = ofStore == null ? refusalOf(writes, price) : ofStore;
     boolean admits = noRoom == null || noRoom.groups() != null;

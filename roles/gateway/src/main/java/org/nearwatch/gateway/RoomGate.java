@@ -247,6 +247,25 @@ final class RoomGate {
     return new Refusal(words(full.getFirst()) + "; nothing was stored", groups);
   }
 
+  /**
+   * How many of these writes to take. Each spelling is priced as new to the routers, so a batch may
+   * cost a hundred times what it takes. It is then cut to a beginning that could fit, if any can.
+   */
+  int fitting(List<Write> writes, Price price) {
+    int count = writes.size();
+    Price part = price;
+    while (!part.isNothing() && canNeverFit(part)) {
+      count /= 2;
+      part = Price.of(writes.subList(0, count));
+    }
+    return part.isNothing() ? writes.size() : count;
+  }
+
+  private boolean canNeverFit(Price price) {
+    List<Limit> exceeded = exceededBy(price, price);
+    return !exceeded.isEmpty() && exceeded.getFirst().role() == Role.ROUTER;
+  }
+
   /** Null stands for all. */
   private @Nullable List<Integer> groupsBoundBy(List<Limit> some) {
     if (some.getFirst().matcher() == null) {

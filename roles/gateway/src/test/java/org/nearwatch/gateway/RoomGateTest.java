@@ -197,6 +197,24 @@ class RoomGateTest {
     assertThat(gate.refusal(ONE).groups()).contains(2).doesNotContain(1, 3);
   }
 
+  @Test
+  void aBatchThatCostsMoreThanARouterHasLeftIsCutAndDoesNotMakeTheClusterFull() {
+    cluster(6, i -> "host-" + i, 1);
+    hearRouter(100, 300 * ONE.router(), /* ready= */ true);
+    report(100, MB, 100 * MB, 0, AMPLE);
+    List<Write> batch = Collections.nCopies(1000, SUBSCRIBE);
+
+    int taken = gate.fitting(batch, THOUSAND);
+
+    assertThat(taken).isBetween(150, 300);
+    assertThat(whyRefuse(Price.of(batch.subList(0, taken)))).isNull();
+    assertThat(status().troubles()).isEmpty();
+
+    hearRouter(100, -1, /* ready= */ true);
+    report(100, MB, 100 * MB, 0, AMPLE);
+    assertThat(gate.fitting(batch, THOUSAND)).as("to be refused whole").isEqualTo(1000);
+  }
+
   private String whyRefuse(Price price) {
     RoomGate.Refusal refusal = gate.refusal(price);
     return refusal == null ? null : refusal.reason();

@@ -47,7 +47,7 @@ public final class Answers {
       case UNSERVED -> Problem.unavailable(outcome.reason());
       case DISK_FULL -> Problem.unavailable(outcome.reason() + "; nothing was stored");
       case NO_STORE -> Problem.unavailable(outcome.reason() + "; nothing was stored");
-      case OVER_SHARE -> overShare();
+      case OVER_SHARE -> outcome.reason().isEmpty() ? overShare() : Problem.busy(outcome.reason());
       case OUTDATED ->
           Problem.unavailable(
               "the cluster's format level changed while this write was on its way; nothing was"
