@@ -75,7 +75,6 @@ class AlertOutputTest {
   }
 
   @Test
-<<<<<<< ours
   void theRoomIsGivenOutOnlyOnceWhileTheStoreIsDown() {
     assertThat(subscribe(bazaar.gateway, "rug")).isNotNull();
     postLamps();
@@ -88,7 +87,9 @@ class AlertOutputTest {
     }
 
     assertThat(taken).hasSizeBetween(1, ROOM * 5 / 4 / bazaar.cluster.all(Role.GATEWAY).size());
-=======
+  }
+
+  @Test
   @KnownBug(
       value = "one refusal stands for all the searches of a request",
       failsWith = "[the narrow search's outcome]")
@@ -104,7 +105,6 @@ class AlertOutputTest {
     bazaar.world.runFor(2000);
 
     assertThat(outcomes).as("the narrow search's outcome").first().matches(Outcome::isInFeed);
->>>>>>> theirs
   }
 
   @Test
