@@ -18,6 +18,10 @@ feed's files, and fatal here. In the store, a mapping that the system refused al
 
 An error that passes must not cost sound entries. So a recovery renames the files that it gives up, and gives up none if it can read them all.
 
+**The log's other tests of flipped bits** were then run once with unreadable bytes instead. That found one more fault: a hole that could
+not be read could not be copied either, so no new node could join while all the others had it. Its unreadable sectors are now sent as zeros
+(`RotTest.anEmptyNodeIsFilledThoughNoSourceCanReadOneSector`).
+
 **Cost.** A system call for each block that a single server's store reads.
 
 **Tests.** `SoleConsensusTest.damageThatACheckpointCoversIsHarmless` and `damageToAnEntryThatCountsStopsTheStartWhicheverByteItHits`, which

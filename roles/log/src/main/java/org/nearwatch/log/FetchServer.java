@@ -182,7 +182,7 @@ final class FetchServer {
     }
     env.loop()
         .offload(
-            () -> segment.read(offset, length),
+            segment.readForCopy(offset, length),
             piece -> link.send(piece, 0, length),
             _ -> link.close());
   }

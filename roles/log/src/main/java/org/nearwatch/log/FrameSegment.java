@@ -163,6 +163,19 @@ final class FrameSegment {
     }
   }
 
+  /** The blocking work that reads some bytes to be copied. A hole's need not be readable. */
+  Loop.Work<byte[]> readForCopy(long offset, int count) {
+    if (holes.stream().noneMatch(hole -> hole.from() < offset + count && hole.to() > offset)) {
+      return () -> read(offset, count);
+    }
+    return () -> {
+      writeOut();
+      try (Use use = new Use()) {
+        return use.open.readOrZeros(offset, count);
+      }
+    };
+  }
+
   void sync() throws IOException {
     writeOut();
     try (Use use = new Use()) {

@@ -239,6 +239,23 @@ class RotTest {
   }
 
   @Test
+  void anEmptyNodeIsFilledThoughNoSourceCanReadOneSector() throws IOException {
+    fill(TICKS);
+    log.specs().forEach(node -> machine(node).disk().spoilSector(TICKS, sound.length / 16));
+    awaitDamageSeenBy(log.specs());
+    log.awaitReady();
+    NodeSpec empty = followers.getFirst();
+    machine(empty).cutPower();
+    machine(empty).replaceDisk(new SimDisk());
+
+    log.start(empty);
+    log.awaitReady();
+
+    assertThat(log.figure(empty, "feed_copies_total")).isOne();
+    assertThat(log.figure(empty, "feed_oldest_position")).isEqualTo(1000);
+  }
+
+  @Test
   void anEmptyNodeIsFilledThoughEachSourceHasRotThatItHasNotSeen() throws IOException {
     fill(TICKS);
     keepWriting();
