@@ -14,6 +14,8 @@
 
 **The same kind.** Rows that replication applies fired no trigger, so it is now `ENABLE ALWAYS`. A table that is swapped for one without the trigger ends the program.
 
+**A tester of the fix** showed that a plain `ENABLE TRIGGER` undoes `ALWAYS`, and that children by `INHERITS` were not seen. The program now sets it again, which also starts a pass, and exits if a child lacks the trigger. To exit at `ENABLE TRIGGER` too would have stopped every site after each such load.
+
 **Cost.** One query of the catalogue for each round, one sync for each round with new ids, and the ids in memory. A `VACUUM FULL` starts a needless pass.
 
 **Left.** If the file is lost and the database goes back too, nothing knows those ids.

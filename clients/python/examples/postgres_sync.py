@@ -29,10 +29,14 @@ SLICE = 500
 # Rows can come and go without a trigger: by TRUNCATE, with a partition, in a restore, or while it is disabled. Each of
 # these gives a table a new file, or rewrites its trigger.
 STORAGE = """
-    SELECT relid::text AS name, pg_relation_filenode(relid) AS file, noting.xmin AS trigger
-    FROM (SELECT 'listings'::regclass UNION SELECT relid FROM pg_partition_tree('listings')) AS tables (relid)
-    LEFT JOIN pg_trigger AS noting ON tgrelid = relid AND tgname = 'nearwatch_rows' AND tgenabled IN ('A', 'O')
+    WITH RECURSIVE tables (relid) AS (
+        SELECT 'listings'::regclass::oid UNION SELECT inhrelid FROM pg_inherits JOIN tables ON inhparent = relid)
+    SELECT relid::regclass::text AS name, pg_relation_filenode(relid) AS file, noting.xmin, tgenabled::text AS fires
+    FROM tables LEFT JOIN pg_trigger AS noting ON tgrelid = relid AND tgname = 'nearwatch_rows'
     ORDER BY relid"""
+
+# A plain ENABLE TRIGGER leaves out the rows that replication brings. The site's writes would wait behind this lock.
+FIRE_ALWAYS = "SET LOCAL lock_timeout = '1s'; ALTER TABLE {} ENABLE ALWAYS TRIGGER nearwatch_rows"
 
 ALL_IDS = "SELECT ARRAY(SELECT id FROM listings UNION ALL SELECT id FROM nearwatch_sent) AS ids"
 
@@ -108,8 +112,11 @@ def follow(claim: Claim, database: psycopg.Connection[Row], sent: SentFile) -> N
     in_pass: list[int] = []
     while True:
         storage = database.execute(STORAGE).fetchall()
-        if unwatched := [table["name"] for table in storage if table["trigger"] is None]:
+        if unwatched := [table["name"] for table in storage if table["fires"] not in ("A", "O")]:
             sys.exit(f"the trigger of {unwatched} is missing or disabled; run postgres_sync.sql")
+        for name in [table["name"] for table in storage if table["fires"] == "O"]:
+            with database.transaction():
+                database.execute(FIRE_ALWAYS.format(name).encode())
         if not in_pass and (storage != passed_storage or time.time() >= renew_at):
             passed_storage, renew_at = storage, math.inf
             in_pass = sorted(sent.ids.union(database.execute(ALL_IDS).fetchall()[0]["ids"]), reverse=True)

@@ -198,6 +198,8 @@ class PostgresSync(unittest.TestCase):
         ]:
             self.database.execute(change)
             self.await_equal()
+        self.admin.execute("DELETE FROM site.listings WHERE id = 51")
+        self.await_equal()
 
         # The database goes back to before these rows.
         self.insert(100, 109)
