@@ -6,10 +6,12 @@
 
 **Cause.** Nothing looked at what an unused column held.
 
-**Fix.** `UnusedLimits` goes by the values. A shape in GeoJSON, WKT, WKB or a list of points, a box, a radius in another unit, or a value that says "off" in either sense refuses the file, and names the `--column` that settles it. Names alone would have refused a `geom` that is the pin, a `state` that is Ohio, and an `active` that is always true. To use such a column unasked was rejected too: `active` means the opposite of `paused`, and a shape may be the user's town.
+**Fix.** `UnusedLimits` goes by the values. A shape in GeoJSON, WKT, WKB or a list of points, a box, a radius, or a value that says "off" in either sense refuses the file, and names the `--column` that settles it. Names alone would have refused a `geom` that is the pin, a `state` that is Ohio, and an `active` that is always true. To use such a column unasked was rejected too: `active` means the opposite of `paused`, and a shape may be the user's town.
 
 **Cost.** A file of searches with unused columns is read once more. A live feed cannot be refused, so it rejects the row.
 
-**Left.** A column in another language, such as `pausiert`, is only listed as unused.
+**A tester of the fix** showed that a plain `radius` still had only its old note. That note is now the refusal.
+
+**Left.** A column like `valid_until` has only a note, and one like `deleted_at` is not doubted beside a `paused`. A column in another language, such as `pausiert`, is only listed as unused.
 
 **Test.** `UnusedLimitsTest`.

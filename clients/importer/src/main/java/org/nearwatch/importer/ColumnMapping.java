@@ -46,12 +46,8 @@ final class ColumnMapping {
           compass("lon(?:g|gitude)?|lng", "e[/_]?w"));
 
   /** Such a column may also mean something else, as the expiry of a food does. */
-  private static final Map<String, Pattern> LOOKALIKES =
-      Map.of(
-          "expires_at",
-          Pattern.compile("expir.*|valid(?:until|to|through)|ends?(?:at|date)"),
-          "within_m",
-          Pattern.compile("(?:within|radius|(?:max)?distance)(?:m|meters|metres)?"));
+  private static final Pattern LIKE_AN_EXPIRY =
+      Pattern.compile("expir.*|valid(?:until|to|through)|ends?(?:at|date)");
 
   private static final Pattern LIKE_KEYWORDS =
       Pattern.compile(".*(?:quer(?:y|ies)|terms?|words?|phrases?|text|tags?)|search|q|kw");
@@ -287,9 +283,8 @@ final class ColumnMapping {
   }
 
   private void noteLookalike(String field, List<String> names) {
-    Pattern like = LOOKALIKES.get(field);
     for (String name : names) {
-      if (like != null && like.matcher(lettersOf(name)).matches()) {
+      if (field.equals("expires_at") && LIKE_AN_EXPIRY.matcher(lettersOf(name)).matches()) {
         note(
             "%s is not used as %s; if it is that, add --column '%2$s=%1$s'".formatted(name, field));
       }

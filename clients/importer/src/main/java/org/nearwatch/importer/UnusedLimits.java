@@ -41,7 +41,8 @@ final class UnusedLimits {
               + "|lat(?:itude)?(?:min|max|ne|sw)|ymin|miny");
 
   private static final Pattern OF_A_DISTANCE =
-      Pattern.compile(".*(?:within|radius|distance)(?:in)?(?:kms?|kilomet(?:er|re)s|mi|miles)");
+      Pattern.compile(
+          "(?:.*(?:within|radius|distance)|range)(?:in)?(?:k?ms?|(?:kilo)?met(?:er|re)s|mi|miles)?");
 
   private static final String OFF =
       "paused?|muted?|snoozed?|suspended|disabled|inactive|deactivated|stopped|archived|deleted"
@@ -85,7 +86,7 @@ final class UnusedLimits {
           "area",
           "if it is a GeoJSON polygon, add --column 'area=%1$s'; give any other shape as that");
     } else if (isOpen.test("within_m") && OF_A_DISTANCE.matcher(letters).matches()) {
-      throw doubt(name, "within_m", "give it in metres, in a column of that name");
+      throw doubt(name, "within_m", "if it is in metres, add --column 'within_m=%1$s'");
     } else if (!alerts || !isOpen.test("paused")) {
       return;
     }

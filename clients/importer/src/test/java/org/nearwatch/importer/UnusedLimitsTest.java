@@ -43,6 +43,8 @@ class UnusedLimitsTest {
           region         | '13.3,52.4,13.5,52.6'                         | area
           min_lat        | 52.4                                          | area
           radius_km      | 5                                             | within_m
+          radius         | 5                                             | within_m
+          max_distance   | '5 km'                                        | within_m
           is_paused      | true                                          | paused
           pausedAt       | '2020-01-05'                                  | paused
           active         | 0                                             | paused
