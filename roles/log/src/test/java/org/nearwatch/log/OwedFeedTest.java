@@ -21,6 +21,7 @@ import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.testkit.Damage;
+import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimDisk;
 import org.nearwatch.testkit.SimNode;
 import org.nearwatch.testkit.SimWorld;
@@ -112,9 +113,30 @@ class OwedFeedTest {
     assertThat(oldestPositions()).allMatch(oldest -> oldest > end - 100);
   }
 
-  /** Its clock goes on from where it stopped, so no date runs back. */
   @Test
   void whatALeaderTakesOnAStaleClockAfterAnOutageIsKept() {
+    long owed = writeOnAStaleClock();
+
+    assertThat(log.node(leader).oldestPosition()).isLessThan(owed);
+    assertThat(log.node(first).oldestPosition()).isLessThan(owed);
+  }
+
+  @Test
+  @KnownBug(
+      value = "only a running node knows that a tick is newer than its date",
+      failsWith = "[the oldest position]")
+  void itIsKeptThroughARestartToo() {
+    long owed = writeOnAStaleClock();
+
+    log.start(second);
+    log.specs().forEach(this::restart);
+    write(20);
+
+    assertThat(log.node(first).oldestPosition()).as("the oldest position").isLessThan(owed);
+  }
+
+  /** The leader's clock goes on from where it stopped a day ago, so no date runs back. */
+  private long writeOnAStaleClock() {
     write(20);
     machine(second).kill();
     world.runFor(15_000);
@@ -128,9 +150,7 @@ class OwedFeedTest {
     write(20);
     world.runFor(20_000);
     write(1);
-
-    assertThat(log.node(leader).oldestPosition()).isLessThan(owed);
-    assertThat(log.node(first).oldestPosition()).isLessThan(owed);
+    return owed;
   }
 
   @Test
