@@ -3,6 +3,7 @@ package org.nearwatch.importer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.ByteArrayInputStream;
 import java.io.PrintWriter;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.values.Notation;
 
 /** No imported search loses its area or its pause. An apostrophe is a double quote. */
@@ -73,6 +75,18 @@ class UnusedLimitsTest {
   void aLiveFeedRejectsOnlyThatRow() throws Exception {
     read(SEARCH + ",'enabled':false}\n" + SEARCH + "}\n", true);
     assertThat(taken).containsExactly("rejected", "row");
+  }
+
+  @Test
+  @KnownBug(
+      value = "an unused expiry has only a note, and a column paused ends all doubt of others",
+      failsWith = "[the refusals]")
+  void anUnusedExpiryOrADeletionBesideAPauseIsRefused() {
+    List<@Nullable Throwable> refusals = new ArrayList<>();
+    for (String more : List.of("'valid_until':'2020-01-05'", "'paused':false,'deleted':true")) {
+      refusals.add(catchThrowable(() -> read(SEARCH + "," + more + "}", false)));
+    }
+    assertThat(refusals).as("the refusals").allMatch(Refusal.class::isInstance);
   }
 
   @Test
