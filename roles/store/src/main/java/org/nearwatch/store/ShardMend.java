@@ -28,7 +28,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One try to make a damaged copy whole, when no node has a sound one to fetch. It writes each
+ * One try to make a damaged copy whole, when no sound one can be fetched. It writes each
  * damaged segment of the checkpoint anew, from what is left of it, the other copies and the feed.
  * One that it cannot complete stays, with a {@link Scar} and what it has borrowed. If not even that
  * lets the copy go on, it is written without what it lacks, which become {@link Blanks}. The copy
@@ -75,6 +75,10 @@ final class ShardMend {
   private long coveredThrough;
   private int vainAsks;
   private boolean gaveUp;
+  private long writtenBytes;
+
+  /** Whether a damaged segment is left for the next try, which has the room of those replaced. */
+  private boolean hasPutOff;
 
   /** Those of the segments so far. */
   private Blanks blanks = Blanks.NONE;
@@ -135,13 +139,35 @@ final class ShardMend {
         end -> {
           isForBlanks = end.isPresent();
           if (end.isPresent() && !blanksThrough(end.getAsLong()).areAny()) {
-            coveredThrough = end.getAsLong();
-            parts.add(from.image().parts().get(part));
-            examineNext();
+            keep(part, end.getAsLong());
+          } else if (mustWaitForRoom(part)) {
+            chore(() -> wreck.endIfOpens(part, coveredThrough), last -> putOff(part, last));
           } else {
             chore(() -> patch(part), this::askFeed);
           }
         });
+  }
+
+  private void keep(int part, long last) {
+    coveredThrough = last;
+    parts.add(from.image().parts().get(part));
+    examineNext();
+  }
+
+  private boolean mustWaitForRoom(int part) {
+    return writtenBytes > 0
+        && !blanks.and(from.image().blanks()).areAny()
+        && !shop.hasRoomFor(writtenBytes + from.image().parts().get(part).file().diskBytes());
+  }
+
+  /** No copy can begin with a segment that does not open. */
+  private void putOff(int part, OptionalLong last) {
+    if (last.isPresent()) {
+      hasPutOff = true;
+      keep(part, last.getAsLong());
+    } else {
+      chore(() -> patch(part), this::askFeed);
+    }
   }
 
   private Patch patch(int part) throws IOException {
@@ -322,6 +348,7 @@ final class ShardMend {
         () -> patch.writeSome(shop.env.disk(), name, salt, loop.wallMillis(), heapBytes, level),
         part -> {
           parts.add(part);
+          writtenBytes += part.file().diskBytes();
           write(patch);
         });
   }
@@ -347,6 +374,9 @@ final class ShardMend {
           if (copy.takeMended(from.with(image), contents, damaged, trusted)) {
             LOG.info("mended {} segments of shard {}", damaged.size(), copy.shard);
             shop.mends++;
+            if (hasPutOff) {
+              copy.onDamage(new IOException("some of its segments have waited for room"));
+            }
           } else {
             contents.close();
           }

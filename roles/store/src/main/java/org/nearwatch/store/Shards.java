@@ -75,6 +75,9 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
   /** Those that nobody has offered, and whose feed was not whole. */
   private final SortedSet<Integer> sourceless = new TreeSet<>();
 
+  /** Those that were offered, and that the disk did not take. */
+  private final SortedSet<Integer> unfetchable = new TreeSet<>();
+
   /** The spares that are being searched for records that a holder lacks. */
   private final Set<Integer> beingCompared = new HashSet<>();
 
@@ -153,6 +156,8 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
             .toList();
     sourceless.retainAll(lacking);
     mends.keySet().retainAll(lacking);
+    unfetchable.retainAll(lacking);
+    unfetchable.stream().map(this::copy).filter(this::hasRoomToMend).forEach(this::mendIfDue);
     // Such a fetch is called off once the checkpoint's head has come.
     Stream<Integer> uncompared =
         copies.values().stream()
@@ -219,6 +224,9 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
           if (outcome == Download.Failure.OWN_DISK || outcome instanceof ShardDownload.Fetched) {
             pauses.onSent(shard, began);
           }
+          if (outcome == Download.Failure.OWN_DISK) {
+            unfetchable.add(shard);
+          }
         };
     boolean takesScars = sourceless.contains(shard) && isBeyondMending(copy(shard));
     return new ShardDownload(
@@ -282,6 +290,12 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
         || store.shards().stream()
             .filter(state -> state.shard() == shard)
             .anyMatch(state -> state.claim().lostWrites() > 0 || state.claim().asOf() < leaptTo);
+  }
+
+  private boolean hasRoomToMend(ShardCopy copy) {
+    ShardCheckpoint damaged = copy.mendable();
+    return damaged != null
+        && damaged.image().files().stream().allMatch(file -> shop.hasRoomFor(file.diskBytes()));
   }
 
   private void mendIfDue(ShardCopy copy) {
@@ -399,6 +413,14 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
                     ("it needs a copy of %s (%s), no store node that is up has one, and the feed"
                             + " cannot make it: start a store node on a disk that has it%s")
                         .formatted(shards, lack, shop.folders.hasGoneBack() ? GONE_BACK : "")));
+    listBy(copy -> unfetchable.contains(copy.shard) && copy.mendable() != null ? "damaged" : null)
+        .forEach(
+            (state, shards) ->
+                status.trouble(
+                    Trouble.Harm.AT_RISK,
+                    ("its copy of %s is %s, and its disk has not taken a sound one, so the log must"
+                            + " keep ever more feed for it: if that lasts, free space, or drain it")
+                        .formatted(shards, state)));
     listBy(ShardCopy::hold)
         .forEach((hold, shards) -> status.trouble(Trouble.Harm.NO_READS, hold.words(shards)));
   }

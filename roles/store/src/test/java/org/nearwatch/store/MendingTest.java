@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.ShardState;
 import org.nearwatch.feed.Write;
 import org.nearwatch.testkit.SimDisk;
@@ -97,6 +98,60 @@ class MendingTest {
     rig.await("the sweep of the others", () -> rig.swept.size() > rig.truth.live.size() - 15);
     assertThat(rig.swept.size()).isLessThan(rig.truth.live.size());
     assertThat(rig.status("s0").shards()).allMatch(ShardState::live);
+  }
+
+  /** All of the shard's segments are damaged, and the disk has room for only some at a time. */
+  @Test
+  void aCopyIsMendedIfTheDiskHasNoRoomToFetchIt() throws IOException {
+    Rig rig = withoutRoomForAShard(0.4);
+    double fetched = rig.figure("s0", "copies_fetched_total");
+
+    rig.await("a mend", () -> rig.figure("s0", "shard_mends_total") > 0);
+    rig.awaitWhole();
+
+    assertThat(rig.figure("s0", "shard_mends_total")).isGreaterThan(1);
+    assertThat(rig.figure("s0", "copies_fetched_total")).isEqualTo(fetched);
+    rig.checkFiles();
+  }
+
+  @Test
+  void aCopyThatTheDiskHasNoRoomToMendIsAProblemUntilItHas() {
+    Rig rig = withoutRoomForAShard(0);
+    String words = "its copy of shard 0 is damaged";
+    rig.awaitProblem(words);
+
+    for (int second = 0; second < 40; second++) {
+      rig.world.runFor(1000);
+      assertThat(rig.problems()).anyMatch(each -> each.contains(words));
+    }
+
+    rig.machine("s0").disk().setCapacityBytes(SimDisk.AMPLE_BYTES);
+    rig.await("a repair", () -> rig.problems().stream().noneMatch(each -> each.contains(words)));
+    rig.checkAlone("s0");
+  }
+
+  /** The first node's disk has so great a share of its damaged shard free, beside the reserve. */
+  private static Rig withoutRoomForAShard(double share) {
+    StoreSizes manySegments = new StoreSizes(16 << 10, 32 << 10, 600_000);
+    Rig rig = new Rig(1, each -> each.sizes = manySegments, "a", "b");
+    rig.awaitWhole();
+    for (int round = 0; round < 8; round++) {
+      rig.churn(300);
+    }
+    rig.trimPast(rig.end);
+    rig.world.runFor(5000);
+    SimDisk disk = rig.machine("s0").disk();
+    long shardBytes =
+        rig.segments("s0").stream()
+            .filter(name -> ShardDraft.owns(0, name))
+            .mapToLong(name -> disk.open(name).size())
+            .sum();
+    long keptFree = rig.spec.settings().get(Setting.DISK_RESERVE_BYTES) / 2;
+    disk.setCapacityBytes(disk.usedBytes() + keptFree + (long) (share * shardBytes));
+    rig.world.runFor(1000);
+    rig.damage("s0", 0, 0.1);
+    rig.await("the damage", () -> rig.answers() && rig.figure("s0", "shard_damages_total") > 0);
+    return rig;
   }
 
   private static Rig stopped(String... hosts) {
