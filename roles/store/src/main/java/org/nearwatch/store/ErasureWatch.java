@@ -15,7 +15,7 @@ final class ErasureWatch {
   private final Workshop shop;
   private final LastingStates garbage;
 
-  /** When a copy last had no contents. The removals that it then replays must age again. */
+  /** When a copy last had files and no contents. The removals that it replays must age again. */
   private long loadingAtMillis;
 
   ErasureWatch(Workshop shop) {
@@ -26,11 +26,13 @@ final class ErasureWatch {
 
   void report(NodeStatus.Builder status, Collection<ShardCopy> copies) {
     List<Boolean> overdue = new ArrayList<>();
-    for (ShardCopy copy : copies) {
-      var _ = copy.read(contents -> overdue.add(contents.keepsGoneDocs(shop::isOld)));
-    }
     long now = shop.env.loop().nowMillis();
-    loadingAtMillis = overdue.size() < copies.size() ? now : loadingAtMillis;
+    for (ShardCopy copy : copies) {
+      if (!copy.read(contents -> overdue.add(contents.keepsGoneDocs(shop::isOld)))
+          && copy.exists()) {
+        loadingAtMillis = now;
+      }
+    }
     if (overdue.contains(true) || now - loadingAtMillis > 3 * shop.keepRemovedMillis()) {
       garbage.review(overdue.contains(true) ? Set.of(OVERDUE) : Set.of());
     }
