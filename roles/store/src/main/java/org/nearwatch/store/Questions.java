@@ -98,20 +98,35 @@ final class Questions {
       if (!done && pace == Pace.AT_ANY_COST) {
         return;
       }
-      List<StoredMatch> matches = done ? inquiry.matches() : List.of();
-      answers.bool(done);
-      if (!areOfThePast) {
-        answers.list(matches, (each, _) -> each.write(shards.getFirst(), answers));
-      } else if (done) {
-        inquiry.past().write(shards.getFirst(), answers);
-      }
-      if (done) {
-        inquiry.forEachMatch((match, expiry) -> unsweptOf(match.shard()).add(match, expiry));
-      }
-      left.removeFirst();
-      answered++;
-      inquiry = null;
+      endQuestion(done ? inquiry : null);
     }
+  }
+
+  /**
+   * Between turns: leaves out the question at which the last one has thrown, as if it were costly,
+   * and says whether it could. It is then asked alone, and its refusal is no other's.
+   */
+  boolean passOver() {
+    if (pace != Pace.AT_ANY_COST) {
+      endQuestion(null);
+    }
+    return pace != Pace.AT_ANY_COST;
+  }
+
+  private void endQuestion(@Nullable Inquiry done) {
+    answers.bool(done != null);
+    if (!areOfThePast) {
+      List<StoredMatch> matches = done == null ? List.of() : done.matches();
+      answers.list(matches, (each, _) -> each.write(shards.getFirst(), answers));
+    } else if (done != null) {
+      done.past().write(shards.getFirst(), answers);
+    }
+    if (done != null) {
+      done.forEachMatch((match, expiry) -> unsweptOf(match.shard()).add(match, expiry));
+    }
+    left.removeFirst();
+    answered++;
+    inquiry = null;
   }
 
   /** On the loop, even during a turn: whether a step has ended since this was last asked. */

@@ -68,6 +68,9 @@ final class ShardCopy {
   /** A mend needs the feed from the checkpoint that it began with. */
   boolean isBeingMended;
 
+  /** It needs replacing, nobody has offered a sound one, and the feed was not whole. */
+  boolean isSourceless;
+
   private final Workshop shop;
   private final FeedFollowers followers;
   private CopyPhase phase = CopyPhase.CLOSED;

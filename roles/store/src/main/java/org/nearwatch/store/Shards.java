@@ -72,9 +72,6 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
   private final DigestExchange digests;
   private final List<String> filesAtStart;
 
-  /** Those that nobody has offered, and whose feed was not whole. */
-  private final SortedSet<Integer> sourceless = new TreeSet<>();
-
   /** Those that were offered, and that the disk did not take. */
   private final SortedSet<Integer> unfetchable = new TreeSet<>();
 
@@ -154,7 +151,7 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
             .filter(copy -> holds(copy.shard) && copy.needsReplacing())
             .map(copy -> copy.shard)
             .toList();
-    sourceless.retainAll(lacking);
+    copies.values().forEach(copy -> copy.isSourceless &= lacking.contains(copy.shard));
     mends.keySet().retainAll(lacking);
     unfetchable.retainAll(lacking);
     unfetchable.stream().map(this::copy).filter(this::hasRoomToMend).forEach(this::mendIfDue);
@@ -228,7 +225,7 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
             unfetchable.add(shard);
           }
         };
-    boolean takesScars = sourceless.contains(shard) && isBeyondMending(copy(shard));
+    boolean takesScars = copy(shard).isSourceless && isBeyondMending(copy(shard));
     return new ShardDownload(
         shop, copy(shard), source, copy(shard).leastPosition(), takesScars, pause.andThen(done));
   }
@@ -266,7 +263,7 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
         || !copy(shard).custody.wouldTakeTheFeed(restoredAt >= plan.losses().leaptTo())
         || mayAnotherHaveLostWrites(shard)
         || !origin.hadStore(plan)) {
-      sourceless.add(shard);
+      copy(shard).isSourceless = true;
       mendIfDue(copy(shard));
     } else if (!copy(shard).hasUnknownPromise()) {
       copy(shard).begin(ShardCheckpoint.atStart(shard), Contents.empty(shard));
@@ -400,12 +397,12 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
             own.stream().mapToLong(ShardState::durablePosition).min().orElse(Long.MAX_VALUE))
         .figure(Signal.SHARDS, own.size())
         .figure("shards_live", own.stream().filter(ShardState::live).count())
-        .figure("shards_sourceless", sourceless.size())
+        .figure("shards_sourceless", copies.values().stream().filter(c -> c.isSourceless).count())
         .figure("stored_posts", held[0])
         .figure("stored_subscribes", held[1])
         .figure(Signal.STORED_BYTES, held[2])
         .figure("copies_fetched_total", fetcher.fetched());
-    listBy(copy -> sourceless.contains(copy.shard) ? copy.lack() : null)
+    listBy(copy -> copy.isSourceless ? copy.lack() : null)
         .forEach(
             (lack, shards) ->
                 status.trouble(

@@ -370,8 +370,7 @@ final class StoreServer implements LinkHandler {
     private void onSearched(Ask ask, Questions questions, View view, @Nullable IOException damage) {
       view.close();
       if (!refusesUnless(ask, copy -> copy.has(questions::searches))) {
-        if (damage != null) {
-          copy(view.shardOf(damage)).onDamage(damage);
+        if (damage != null && !goesOnDespite(damage, copy(view.shardOf(damage)), questions)) {
           refuse(ask, view.shardOf(damage));
         } else if (questions.areAnswered()) {
           answerOnceSwept(ask, questions);
@@ -380,6 +379,12 @@ final class StoreServer implements LinkHandler {
         }
       }
       endTurn(ask);
+    }
+
+    /** While some copy is sound, it is quicker to let that one answer them all. */
+    private static boolean goesOnDespite(IOException damage, ShardCopy copy, Questions questions) {
+      copy.onDamage(damage);
+      return copy.isSourceless && questions.passOver();
     }
 
     private void endTurn(Ask ask) {

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -29,6 +30,7 @@ import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
 import org.nearwatch.storage.Pins;
 import org.nearwatch.storage.Stored;
+import org.nearwatch.storage.StoredMatch;
 import org.nearwatch.store.index.Contents;
 import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimDisk;
@@ -49,6 +51,28 @@ class LastingDamageTest {
     rig.trimPast(rig.end);
     assertThat(rig.segments("s0")).filteredOn(name -> ShardDraft.owns(0, name)).hasSizeLessThan(12);
     rig.awaitProblem("no node can read the records at positions");
+  }
+
+  @Test
+  void theQuestionsThatAreAskedWithOneThatNeedsThemAreAnswered() {
+    damageTheOnlyCopy();
+    List<Truth.Asked> asked = Stream.generate(rig.truth::question).limit(200).toList();
+    var questions = asked.stream().map(Truth.Asked::question).toList();
+
+    Rig.Heard<List<Optional<List<StoredMatch>>>> heard =
+        rig.call(reply -> rig.client.nearest(questions, rig.end, reply));
+
+    assertThat(heard.answer).as("the answers").hasSameSizeAs(asked);
+    assertThat(heard.answer).anyMatch(Optional::isEmpty).anyMatch(Optional::isPresent);
+    for (int i = 0; i < asked.size(); i++) {
+      if (heard.answer.get(i).isPresent()) {
+        assertThat(heard.answer.get(i)).contains(rig.truth.nearest(asked.get(i), Rig.SHARDS));
+      }
+    }
+    var needy = questions.get(heard.answer.indexOf(Optional.<List<StoredMatch>>empty()));
+    Rig.Heard<List<StoredMatch>> alone =
+        rig.call(reply -> rig.client.nearestAtAnyCost(needy, rig.end, reply));
+    assertThat(alone.unavailable).isZero();
   }
 
   @Test
