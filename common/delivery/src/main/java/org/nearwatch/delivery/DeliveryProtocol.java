@@ -25,6 +25,7 @@ import org.nearwatch.core.wire.Format;
  *
  * to the gateway
  *   LEAPT     position                            where the latest leap landed; first, if at all
+ *   STORE     reached                             whether the matcher reaches it; at first it does
  *   COPIES    count (serial group)*               all that the matcher now offers
  *   POSITIONS taken tick highest count behind*    every other copy has sent all up to highest
  *   CUT       tick position (position - before)   applies to the entries after it in this frame
@@ -79,6 +80,10 @@ public final class DeliveryProtocol {
   public static final int ENDED = 28;
   public static final int GAINED = 29;
   public static final int EXPIRED = 30;
+  public static final int STORE = 31;
+
+  /** The format level from which gateways know {@link #STORE}. */
+  public static final int STORE_LEVEL = 4;
 
   /** A flag of WATCH: its reader was being served, so it goes before those that start. */
   public static final int RESUMES = 1;

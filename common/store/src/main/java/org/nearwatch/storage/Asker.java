@@ -123,6 +123,11 @@ final class Asker {
     start(ask);
   }
 
+  boolean reachesEveryShard() {
+    return shards.stream()
+        .allMatch(holders -> holders.stream().anyMatch(one -> one.link.isOpen() && !one.isSilent()));
+  }
+
   /** Shards for one search. Several have a node that is to search them together, at once. */
   static final class Team {
     private final List<Integer> shards;

@@ -65,6 +65,11 @@ public final class StoreClient {
     asker.onPlan(plan);
   }
 
+  /** Whether each shard has a holder that is linked and not silent, though it may refuse. */
+  public boolean reachesEveryShard() {
+    return asker.reachesEveryShard();
+  }
+
   /** All the live posts that have an id, as {@code Records.id} gives it, oldest first. */
   public void lookUp(byte[] id, long leastPosition, Reply<List<Stored>> reply) {
     asker.ask(

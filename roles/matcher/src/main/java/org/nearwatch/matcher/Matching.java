@@ -162,6 +162,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies, RebuildH
             room.heap().requests());
     expiries = new ExpiryWitnesses(env, cluster, store, delivery.overdue());
     delivery.overdue().goBy(expiries);
+    delivery.tellWhether(store::reachesEveryShard);
     room.countRequests(delivery::requests);
     changes =
         new ChangeServer(

@@ -416,7 +416,8 @@ final class Directory implements Source.Attention {
     long lowest = highest;
     for (MatcherLink link : links.values()) {
       link.review();
-      link.offers.forEachBelow(link.isSilent() ? Long.MAX_VALUE : mark, copy -> stir(copy.source));
+      boolean isWell = !link.isSilent() && link.reachesStore();
+      link.offers.forEachBelow(isWell ? mark : Long.MAX_VALUE, copy -> stir(copy.source));
       lowest = link.isSilent() ? lowest : Math.min(lowest, link.offers.lowestFrom(mark));
     }
     calmServed = lowest;

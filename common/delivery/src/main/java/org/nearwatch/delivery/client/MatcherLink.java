@@ -66,6 +66,7 @@ final class MatcherLink implements LinkHandler {
   private int quietReviewsOnLink;
   private Directory.@Nullable Pace told;
   private int resets;
+  private boolean reachesStore = true;
   private boolean sendScheduled;
 
   /** The matcher is past a leap that the plan here lacks, so nothing that it says can be used. */
@@ -83,6 +84,10 @@ final class MatcherLink implements LinkHandler {
 
   boolean isSilent() {
     return quietReviews >= SILENT_REVIEWS;
+  }
+
+  boolean reachesStore() {
+    return reachesStore;
   }
 
   long queued() {
@@ -166,6 +171,7 @@ final class MatcherLink implements LinkHandler {
       }
       switch (kind) {
         case DeliveryProtocol.LEAPT -> pastUnknownLeap = in.varlong() > directory.leaptTo();
+        case DeliveryProtocol.STORE -> reachesStore = in.bool();
         case DeliveryProtocol.COPIES -> readCopies(in);
         case DeliveryProtocol.POSITIONS -> readPositions(in);
         case DeliveryProtocol.CUT -> readCut(in);
@@ -374,6 +380,7 @@ final class MatcherLink implements LinkHandler {
     takenUp = ids;
     out.clear();
     told = null;
+    reachesStore = true;
     pastUnknownLeap = false;
     resets++;
     quietReviewsOnLink = 0;

@@ -52,7 +52,7 @@ final class Read extends Interest {
 
   /** Whether a copy could answer at once. */
   boolean isWithinReachOf(RemoteCopy copy) {
-    return copy.position() >= floor && !copy.link.isSilent();
+    return copy.position() >= floor && copy.canAnswer();
   }
 
   @Override

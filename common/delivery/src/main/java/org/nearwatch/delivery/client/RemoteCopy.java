@@ -10,6 +10,9 @@ final class RemoteCopy {
   /** A copy lags when it takes this many reviews to reach where the best copy was. */
   private static final int LAGGING_REVIEWS = 5;
 
+  /** Matchers lose and regain a store that restarts within this of one another. */
+  private static final int CUT_OFF_REVIEWS = 10;
+
   final MatcherLink link;
   final int serial;
   final Source source;
@@ -22,6 +25,7 @@ final class RemoteCopy {
   private boolean lagging;
   private int soundReviews;
   private boolean late;
+  private int cutOffReviews;
 
   RemoteCopy(MatcherLink link, int serial, Source source, FeedClock clock) {
     this.clock = clock;
@@ -37,8 +41,12 @@ final class RemoteCopy {
   /**
    * Compares it with the best position that any copy of the group has reported, and with the one
    * that is expected of every copy.
+   *
+   * @param oneReachesStore whether a sound copy of the group does. If none does, it is no flaw
    */
-  void review(long best, long expected) {
+  void review(long best, long expected, boolean oneReachesStore) {
+    cutOffReviews =
+        oneReachesStore && !link.reachesStore() ? Math.min(cutOffReviews + 1, CUT_OFF_REVIEWS) : 0;
     late = position() < expected;
     lateness.note(position(), clock);
     if (position() >= mark) {
@@ -71,7 +79,12 @@ final class RemoteCopy {
   }
 
   boolean isSound() {
-    return !lagging && !link.isSilent();
+    return !lagging && canAnswer();
+  }
+
+  /** Whether it speaks, and can ask the store if any copy can. */
+  boolean canAnswer() {
+    return !link.isSilent() && cutOffReviews < CUT_OFF_REVIEWS;
   }
 
   /** Whether it has kept up for this many reviews, beyond those that it takes to tell. */

@@ -15,7 +15,7 @@ import org.nearwatch.delivery.CopyDirectory;
  * watches that depend on it.
  *
  * <p>Any copy gives right answers, so the choice is only about time. A copy is left when it is
- * silent or lags and another is sound, or sooner if another is well ahead and the gateway can spare
+ * silent, lags or is cut off from the store, and another is sound, or sooner if another is well ahead and the gateway can spare
  * the requests. Copies that are all late pass one another at every step, so the other is judged by
  * its {@link Lateness}. The preferred copy, which spreads the load, gets its watches back only
  * after some seconds of keeping up, so a shaky one causes no flapping. A read is cheap to move, so
@@ -246,11 +246,13 @@ final class Source {
 
   void review(long expected) {
     long best = 0;
+    boolean oneReachesStore = false;
     for (RemoteCopy each : copies) {
       best = Math.max(best, each.position());
+      oneReachesStore |= each.isSound() && each.link.reachesStore();
     }
     for (RemoteCopy each : copies) {
-      each.review(best, expected);
+      each.review(best, expected, oneReachesStore);
     }
     choose();
     reviewsOnCopy = Math.min(reviewsOnCopy + 1, SETTLING_REVIEWS);
@@ -341,7 +343,7 @@ final class Source {
   }
 
   private static boolean shouldLeave(RemoteCopy used, RemoteCopy other) {
-    return !used.isSound() && other.isSound() && (used.link.isSilent() || other.isAheadOf(used));
+    return !used.isSound() && other.isSound() && (!used.canAnswer() || other.isAheadOf(used));
   }
 
   private void use(@Nullable RemoteCopy next) {

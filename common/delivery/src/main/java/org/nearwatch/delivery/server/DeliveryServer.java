@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeStatus;
@@ -63,6 +64,8 @@ public final class DeliveryServer {
   private int copiesVersion;
   private long steps;
   private long leaptTo;
+  private BooleanSupplier reachesStore = () -> true;
+  private boolean isStoreReached = true;
   private boolean wakesSoon;
   private boolean closed;
 
@@ -80,8 +83,25 @@ public final class DeliveryServer {
     places = new Places(maxRequests);
     unpaid = new Credit.Total(UNPAID_BYTES_A_REQUEST * maxRequests);
     answers = new Slicer(loop, this::answerSome, this::flush);
-    patrol = loop.every(PATROL_MILLIS, this::flush);
+    patrol =
+        loop.every(
+            PATROL_MILLIS,
+            () -> {
+              isStoreReached =
+                  env.level().current() < DeliveryProtocol.STORE_LEVEL
+                      || reachesStore.getAsBoolean();
+              flush();
+            });
     env.network().serve(DeliveryProtocol.SERVICE, link -> new GatewayTrunk(this, link));
+  }
+
+  /** Gateways are told while this is false, and turn to copies that can ask the store. */
+  public void tellWhether(BooleanSupplier storeIsReached) {
+    reachesStore = storeIsReached;
+  }
+
+  boolean isStoreReached() {
+    return isStoreReached;
   }
 
   public Hindsight hindsight() {

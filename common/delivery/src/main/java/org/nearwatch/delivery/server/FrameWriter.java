@@ -334,6 +334,10 @@ final class FrameWriter {
     }
   }
 
+  void store(boolean isReached) {
+    out.u8(DeliveryProtocol.STORE).bool(isReached);
+  }
+
   void copies(Collection<ServedCopy> copies) {
     out.u8(DeliveryProtocol.COPIES)
         .list(copies, (copy, to) -> to.varint(copy.serial).varint(copy.group));

@@ -57,6 +57,7 @@ final class GatewayLink {
   private int fetches;
   private int quietMillis = DeliveryProtocol.QUIET_MILLIS;
   private boolean unreported;
+  private boolean toldStoreIsReached = true;
   private int copiesVersion = -1;
   private long sentSteps;
   private long sentMillis;
@@ -160,6 +161,10 @@ final class GatewayLink {
    */
   long flush(
       Collection<ServedCopy> copies, int version, long steps, long nowMillis, boolean early) {
+    if (toldStoreIsReached != server.isStoreReached()) {
+      toldStoreIsReached = server.isStoreReached();
+      frame.store(toldStoreIsReached);
+    }
     int share = early ? 2 : 1;
     int stride = stride(nowMillis, share);
     dirty.entrySet().removeIf(each -> writeIfDue(each.getKey(), each.getValue(), stride));
