@@ -86,7 +86,7 @@ I had feared that fetches, backups and spares must heed the blanks. They need no
 - A copy that still runs is left so until its erasing is due, since it serves what it can.
 - **The price:** the log is trimmed. Any old folder still lends a record whose position is known. But where a position is lost, only a copy that is no older than the checkpoint can say what is live, such as a holder that was down.
 
-**Still not covered:** a segment that has lost both its last line and the end of its rows. Its records cannot be told apart, and most of them are sound, live and nowhere else, so it is left as it is.
+A segment that has lost both its last line and the end of its rows was at first left as it is. It is now [set aside](#a-segment-without-rows).
 
 The tests found one more gap. A small segment's table of positions lies in the block of its last line, and its rows were believed only if some entry of that table confirmed them.
 
@@ -106,3 +106,25 @@ Two cases are left: the checkpoint is lost on every node, or a segment has lost 
 | Set them aside, and go on from the log's oldest position with all before it in doubt | It frees the log. But an old folder then mends only if the copy lists every later removal and a mend takes an earlier checkpoint's word, with no checksum or trail to tie the two histories together. Not built: a mistake there gives a wrong result, and the first row stays |
 | That, and search for each salt, so as to rewrite the segments without the later removals | A checksum shows 32 bits of a salt's hash, so it is a search of 2^32 for each segment. The same verdict |
 | **Piece a checkpoint together from two damaged halves** | Chosen (`TwinFrames`). Two bad sectors could lose it, and now they must hit the same bytes of both halves, or be three. It only makes the case rarer |
+
+### A segment without rows
+
+The proof above is about the checkpoint. If only a segment is beyond reading, the checkpoint still says what is removed in all the others, and yet the copy could not load, and erased none of it.
+
+**Fix.** From format level 4 the mend gives such a file a second name, `unread-shard-...`, and leaves its whole stretch of the feed as blanks. The copy then runs and erases in its other segments. The file is deleted once the copy is sound again.
+Unlike other blanks, these let the log trim nothing, since an old folder and the feed are all that can bring a whole segment back. A file that is missing, cut short or refused by the disk is left as before: that may be undone.
+
+**Cost.** The removed posts in that one file stay. No design can erase just those: the checkpoint marks docs by their numbers, and only the rows said which bytes a number means.
+
+**Tests.** `BlanksTest.itErasesInTheOthersThoughASegmentHasLostItsLastLineAndItsRows`, and `anOldFolderBringsItBackHoweverLongItHasBeenRuined`, which holds for a lost checkpoint too.
+
+### The other shards' posts in the log
+
+This is **still open, and is not shown to be impossible**. `BlanksTest.theOtherShardsRemovedPostsLeaveTheLog` is the known bug, for both kinds of loss.
+
+| option | verdict |
+|---|---|
+| Let the stopped copy promise the feed's end | **Tried.** The known bug passed for both kinds, and the test of the old folder failed for both: the shard never came back. It trades a leak for a loss |
+| Go on from the log's oldest position with blanks, and strike each later removal from them, so that an earlier checkpoint can say what is live | Not built. The list is on the heap and in every checkpoint, and may grow to all the shard's records. A mend would also hold the whole shard on the heap, where it now holds one segment. Either could end the node, and its sound shards with it |
+| Let each holder copy the shard's part of the feed to its own disk, with every tick's checksum | Not built. It needs no heap, but a new file and a service by which the old folder reads it. And it is lost if the old folder takes the place of the damaged one, as on a single server |
+| Let the log write its old files anew without the other shards' records | Not built. It alone keeps every remedy. But ticks are chained by checksums of their content, by which log nodes mend one another and copies tell histories apart |

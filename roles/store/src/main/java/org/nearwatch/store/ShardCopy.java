@@ -382,9 +382,12 @@ final class ShardCopy {
     }
   }
 
-  /** Through where the log may trim the feed, for all this copy needs. */
+  /**
+   * Through where the log may trim the feed, for all this copy needs. What it has set aside comes
+   * back only by an old folder, which needs the feed.
+   */
   long promise() {
-    ShardCheckpoint best = checkpointToGoOnFrom();
+    ShardCheckpoint best = shelf.hasSetAside() ? soundCheckpoint() : checkpointToGoOnFrom();
     promisedPosition = (best == null || isBeingMended) ? promisedPosition : best.position();
     return best == null ? 0 : promisedPosition;
   }
@@ -427,6 +430,9 @@ final class ShardCopy {
     }
     if (open != null && (phase.isVouched() || isUnsaved())) {
       open.upkeep().run(position, checksum, trail, ancestry);
+    }
+    if (shelf.hasSetAside() && !isBeingMended && soundCheckpoint() != null && couldServe()) {
+      shelf.deleteSetAside();
     }
     label();
     loadIfDue();

@@ -45,6 +45,9 @@ final class ShardMend {
   /** A lender may have to read the largest segment. */
   private static final long PATIENCE_MILLIS = 30_000;
 
+  /** An earlier release would let the log trim what an old folder needs to replace such a file. */
+  private static final int ASIDE_LEVEL = 4;
+
   /**
    * How a try has ended.
    *
@@ -248,8 +251,24 @@ final class ShardMend {
         leavesBlanks -> {
           if (leavesBlanks) {
             replaceBy(patch);
+          } else if (mayBlank && last.isEmpty() && shop.env.level().current() >= ASIDE_LEVEL) {
+            setAsideIfBeyondReading(part, patch);
           } else {
             leave(patch, canScar ? last : OptionalLong.empty());
+          }
+        });
+  }
+
+  /** Its file may be the only one with live records, so that stays, but stops no other's erasing. */
+  private void setAsideIfBeyondReading(int part, Patch patch) {
+    chore(
+        () -> wreck.isBeyondReading(part),
+        isBeyond -> {
+          if (isBeyond) {
+            SegmentFile file = from.image().parts().get(part).file();
+            copy.shelf.setAside(file, () -> replaceBy(patch), this::onFailure);
+          } else {
+            leave(patch, OptionalLong.empty());
           }
         });
   }
@@ -398,13 +417,12 @@ final class ShardMend {
   }
 
   private <T> void chore(Loop.Work<T> work, Consumer<T> then) {
-    loop.offloadChore(
-        work,
-        then,
-        cause -> {
-          LOG.warn("cannot mend shard {}: {}", copy.shard, cause.toString());
-          giveUp();
-        });
+    loop.offloadChore(work, then, this::onFailure);
+  }
+
+  private void onFailure(IOException cause) {
+    LOG.warn("cannot mend shard {}: {}", copy.shard, cause.toString());
+    giveUp();
   }
 
   private void giveUp() {

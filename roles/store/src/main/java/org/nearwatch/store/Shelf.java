@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,9 @@ import org.slf4j.LoggerFactory;
 final class Shelf {
   private static final Logger LOG = LoggerFactory.getLogger(Shelf.class);
 
+  /** Before the name of a segment that is kept though no release can tell its records apart. */
+  static final String UNREAD = "unread-";
+
   final CopyLabel label;
 
   private final Env env;
@@ -38,6 +42,8 @@ final class Shelf {
 
   /** What waits to read, replace or delete the checkpoint's file. The first is at the disk. */
   private final ArrayDeque<Runnable> turns = new ArrayDeque<>();
+
+  private final Set<String> setAside = new TreeSet<>();
 
   private boolean hasCheckpoint;
 
@@ -55,6 +61,9 @@ final class Shelf {
     files.stream()
         .filter(name -> name.startsWith(checkpointName + "-"))
         .forEach(name -> holds.put(name, 0));
+    files.stream()
+        .filter(name -> name.startsWith(UNREAD + checkpointName + "-"))
+        .forEach(setAside::add);
     sweep();
   }
 
@@ -163,8 +172,35 @@ final class Shelf {
         });
   }
 
+  /** Gives a segment, which the caller holds, a second name that outlasts the first. */
+  void setAside(SegmentFile file, Runnable done, Consumer<IOException> failed) {
+    String name = UNREAD + file.name();
+    setAside.add(name);
+    env.loop()
+        .offloadChore(
+            () -> {
+              env.disk().delete(name);
+              env.disk().link(file.name(), name);
+              env.disk().syncNames();
+              return name;
+            },
+            _ -> done.run(),
+            failed);
+  }
+
+  boolean hasSetAside() {
+    return !setAside.isEmpty();
+  }
+
+  /** For when a sound copy has all that they may have had. */
+  void deleteSetAside() {
+    setAside.forEach(name -> delete(name, setAside::add));
+    setAside.clear();
+  }
+
   /** Deletes the checkpoint, and then every segment. */
   void clear() {
+    deleteSetAside();
     enqueue(
         () ->
             work.chore(
@@ -230,15 +266,19 @@ final class Shelf {
     }
     for (String name : List.copyOf(holds.keySet())) {
       if (!named.contains(name) && holds.remove(name, 0)) {
-        env.loop()
-            .offloadChore(
-                () -> {
-                  env.disk().delete(name);
-                  return name;
-                },
-                _ -> {},
-                _ -> holds.put(name, 0));
+        delete(name, _ -> holds.put(name, 0));
       }
     }
+  }
+
+  private void delete(String name, Consumer<String> stays) {
+    env.loop()
+        .offloadChore(
+            () -> {
+              env.disk().delete(name);
+              return name;
+            },
+            _ -> {},
+            _ -> stays.accept(name));
   }
 }

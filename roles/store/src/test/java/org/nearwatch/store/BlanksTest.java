@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,12 +36,18 @@ class BlanksTest {
     KEY_OF_A_RENEWAL
   }
 
+  /** What is lost that tells the removed records from the live ones. */
+  enum Ruin {
+    CHECKPOINT,
+    SEGMENT
+  }
+
   private final Rig rig = Rig.trimmed("a");
 
   /** The first shard's posts, each of which has been renewed. */
   private final List<Long> posts;
 
-  private final SimDisk sound;
+  private SimDisk sound;
 
   BlanksTest() {
     rig.world.runFor(5000);
@@ -174,11 +181,80 @@ class BlanksTest {
       value = "only the checkpoint tells which records are removed",
       failsWith = "[removed posts in the files]")
   void itErasesThoughItsCheckpointIsLost() throws IOException {
-    byte[] noise = new byte[100];
-    rig.machine("s0").disk().writeAtomically(Shelf.checkpointName(0), noise, noise.length);
-    rig.start("s0");
+    ruin(Ruin.CHECKPOINT);
 
     assertErasedOnceRemoved();
+  }
+
+  @Test
+  void itErasesInTheOthersThoughASegmentHasLostItsLastLineAndItsRows() throws IOException {
+    String name = ruin(Ruin.SEGMENT);
+    byte[] remains = rig.machine("s0").disk().readAll(name);
+
+    assertErasedOnceRemoved();
+    assertThat(rig.machine("s0").disk().readAll(Shelf.UNREAD + name)).isEqualTo(remains);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anOldFolderBringsItBackHoweverLongItHasBeenRuined(Ruin ruin) throws IOException {
+    ruin(ruin);
+    rig.world.runFor(10_000);
+    rig.restartOn("s0", rig.machine("s0").disk());
+    churnForAWhile();
+    assertThat(rig.answers()).isFalse();
+
+    rig.join("s1", "b");
+    rig.restartOn("s1", sound);
+    rig.awaitWhole();
+
+    rig.stores.keySet().forEach(rig::checkAlone);
+    rig.trimPast(rig.end);
+    assertThat(rig.machine("s0").disk().list()).noneMatch(name -> name.startsWith(Shelf.UNREAD));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  @KnownBug(
+      value = "only the feed can bring an old folder's copy up to date",
+      failsWith = "[the log's oldest position]")
+  void theOtherShardsRemovedPostsLeaveTheLog(Ruin ruin) throws IOException {
+    ruin(ruin);
+    rig.churn(30);
+    long removed = rig.end;
+
+    churnForAWhile();
+
+    assertThat(rig.oldestPosition()).as("the log's oldest position").isGreaterThan(removed);
+  }
+
+  private void churnForAWhile() {
+    for (int round = 0; round < 10; round++) {
+      rig.churn(30);
+      IntStream.range(0, 10).forEach(_ -> rig.pad());
+      rig.world.runFor(3000);
+    }
+  }
+
+  /** Gives the file that it has spoilt. A segment is one of a few new posts. */
+  private String ruin(Ruin ruin) throws IOException {
+    SimDisk disk = rig.machine("s0").disk();
+    String name = Shelf.checkpointName(0);
+    if (ruin == Ruin.SEGMENT) {
+      rig.start("s0");
+      List<String> older = rig.segments("s0");
+      rig.churn(30);
+      rig.trimPast(rig.end);
+      rig.machine("s0").kill();
+      sound = disk.copy();
+      name = ShardCheckpoint.load(0, disk, name).image().files().getLast().name();
+      assertThat(older).doesNotContain(name);
+    }
+    byte[] file = disk.readAll(name);
+    Arrays.fill(file, ruin == Ruin.SEGMENT ? BLOCK_BYTES : 0, file.length, (byte) 0x5a);
+    disk.writeAtomically(name, file, file.length);
+    rig.start("s0");
+    return name;
   }
 
   private void stop(Loss loss) throws IOException {

@@ -119,6 +119,13 @@ public record DamagedSegments(Disk disk, Image image, long position, boolean cor
     }
   }
 
+  /** Whether nothing will ever tell a segment's records apart, though most may be sound. */
+  public boolean isBeyondReading(int part) throws IOException {
+    try (ReadableRecords remains = open(part)) {
+      return remains.hasLostItsRows();
+    }
+  }
+
   /** Whether a segment has live docs where the patch before it has left blanks. */
   public boolean isReachedBy(int part, Blanks blanks) throws IOException {
     try (ReadableRecords remains = open(part)) {

@@ -36,6 +36,9 @@ final class ReadableRecords implements Closeable {
   /** Whether those two are its bounds, as its last line gives them. */
   private boolean bounded;
 
+  /** Whether the disk has refused a read while the rows were sought. */
+  private boolean wasRefused;
+
   /** By doc, with 0 for one that is unknown. Null until they are needed. */
   private long @Nullable [] positions;
 
@@ -56,7 +59,8 @@ final class ReadableRecords implements Closeable {
       first = segment.firstPosition;
       last = segment.lastPosition();
       bounded = true;
-    } catch (IOException _) {
+    } catch (IOException e) {
+      wasRefused = !SpoiltDoc.isSpoilt(e);
       seekRows(part.file().length());
       var known = Arrays.stream(positions()).filter(each -> each > 0).summaryStatistics();
       first = known.getMin();
@@ -82,6 +86,15 @@ final class ReadableRecords implements Closeable {
   /** Whether it can tell its records apart. */
   boolean hasRows() {
     return size > 0;
+  }
+
+  /** Whether it cannot, for bytes that are wrong, so that no later try will. */
+  boolean hasLostItsRows() {
+    return !hasRows() && !wasRefused;
+  }
+
+  private void noteFailure(IOException failure) {
+    wasRefused |= failure instanceof DamageException && !SpoiltDoc.isSpoilt(failure);
   }
 
   /** Whether the position of every live doc is known. */
@@ -185,7 +198,8 @@ final class ReadableRecords implements Closeable {
                         & -SegmentFile.BLOCK_BYTES))) {
           return;
         }
-      } catch (IOException _) {
+      } catch (IOException e) {
+        noteFailure(e);
         // Unless only the number's last bytes were in the bad block, go on before that.
         end -=
             end % SegmentFile.BLOCK_BYTES <= SegmentFile.BLOCK_BYTES - Integer.BYTES
@@ -228,8 +242,9 @@ final class ReadableRecords implements Closeable {
           return false;
         }
         any = true;
-      } catch (IOException _) {
+      } catch (IOException e) {
         // The others decide.
+        noteFailure(e);
       }
     }
     return any;
