@@ -16,4 +16,4 @@
 **Cost.** Asks that meet the damage are refused whole until the node has heard that nobody has a sound copy. A question that cannot be answered takes one of the matcher's places for costly questions for the client's patience, again and again.
 A watched sleeper that needs the post is woken with its whole radius, like one whose question is costly.
 
-**Test.** `LastingDamageTest.theQuestionsThatAreAskedWithOneThatNeedsThemAreAnswered`.
+**Test.** `LastingDamageTest.theQuestionsThatAreAskedWithOneThatNeedsThemAreAnswered`. `UnreadablePostsTest.aSleeperCanBeReadOnceItIsWithdrawn` was a known bug of the same cause: the probe kept failing after the post had left.

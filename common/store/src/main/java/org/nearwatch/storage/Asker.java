@@ -125,7 +125,8 @@ final class Asker {
 
   boolean reachesEveryShard() {
     return shards.stream()
-        .allMatch(holders -> holders.stream().anyMatch(one -> one.link.isOpen() && !one.isSilent()));
+        .allMatch(
+            holders -> holders.stream().anyMatch(one -> one.link.isOpen() && !one.isSilent()));
   }
 
   /** Shards for one search. Several have a node that is to search them together, at once. */

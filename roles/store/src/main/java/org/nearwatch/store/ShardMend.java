@@ -28,11 +28,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One try to make a damaged copy whole, when no sound one can be fetched. It writes each
- * damaged segment of the checkpoint anew, from what is left of it, the other copies and the feed.
- * One that it cannot complete stays, with a {@link Scar} and what it has borrowed. If not even that
- * lets the copy go on, it is written without what it lacks, which become {@link Blanks}. The copy
- * then follows the feed again from that checkpoint. See journal/store-mending.md.
+ * One try to make a damaged copy whole, when no sound one can be fetched. It writes each damaged
+ * segment of the checkpoint anew, from what is left of it, the other copies and the feed. One that
+ * it cannot complete stays, with a {@link Scar} and what it has borrowed. If not even that lets the
+ * copy go on, it is written without what it lacks, which become {@link Blanks}. The copy then
+ * follows the feed again from that checkpoint. See journal/store-mending.md.
  */
 final class ShardMend {
   private static final Logger LOG = LoggerFactory.getLogger(ShardMend.class);
@@ -259,7 +259,9 @@ final class ShardMend {
         });
   }
 
-  /** Its file may be the only one with live records, so that stays, but stops no other's erasing. */
+  /**
+   * Its file may be the only one with live records, so that stays, but stops no other's erasing.
+   */
   private void setAsideIfBeyondReading(int part, Patch patch) {
     chore(
         () -> wreck.isBeyondReading(part),

@@ -9,7 +9,9 @@ import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.delivery.Watching;
 
-/** One holder of a sleeper reaches all nodes but the store's. It may be the one that is preferred. */
+/**
+ * One holder of a sleeper reaches all nodes but the store's. It may be the one that is preferred.
+ */
 class CutFromStoreTest {
   private final Bazaar bazaar = new Bazaar(settings -> settings.with(Setting.AWAKE_SECONDS, 2));
   private final long lamp = bazaar.write(Bazaar.lamp(1));
@@ -31,7 +33,8 @@ class CutFromStoreTest {
         new CheckedStream(
             bazaar.feed, new Trace(bazaar.world), List.of(sleeper), /* delta= */ true, 0);
     var request =
-        new Watching(List.of(sleeper.key), bazaar.feed.end(), sink.knownAt(), /* delta= */ true, 50);
+        new Watching(
+            List.of(sleeper.key), bazaar.feed.end(), sink.knownAt(), /* delta= */ true, 50);
     bazaar.cluster.watch(bazaar.gateway, request, sink, _ -> {});
 
     long end = bazaar.write(Bazaar.lamp(100));

@@ -25,7 +25,6 @@ import org.nearwatch.core.record.Tags;
 import org.nearwatch.delivery.ReadOutcome;
 import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.GatewayNode;
-import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimDisk;
 
 /** The nearest lamp is in a result, and then goes bad on every store node. */
@@ -56,9 +55,6 @@ class UnreadablePostsTest {
   }
 
   @Test
-  @KnownBug(
-      value = "a sleeper whose read was refused is refused for seconds after the post has left",
-      failsWith = "[the first read after the withdrawal]")
   void aSleeperCanBeReadOnceItIsWithdrawn() throws IOException {
     begin(600);
     // No other lamp may be in the block that goes bad, or the wake could go on needing that one.

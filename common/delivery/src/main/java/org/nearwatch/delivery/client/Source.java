@@ -15,11 +15,11 @@ import org.nearwatch.delivery.CopyDirectory;
  * watches that depend on it.
  *
  * <p>Any copy gives right answers, so the choice is only about time. A copy is left when it is
- * silent, lags or is cut off from the store, and another is sound, or sooner if another is well ahead and the gateway can spare
- * the requests. Copies that are all late pass one another at every step, so the other is judged by
- * its {@link Lateness}. The preferred copy, which spreads the load, gets its watches back only
- * after some seconds of keeping up, so a shaky one causes no flapping. A read is cheap to move, so
- * it goes to whichever copy can answer it.
+ * silent, lags or is cut off from the store, and another is sound, or sooner if another is well
+ * ahead and the gateway can spare the requests. Copies that are all late pass one another at every
+ * step, so the other is judged by its {@link Lateness}. The preferred copy, which spreads the load,
+ * gets its watches back only after some seconds of keeping up, so a shaky one causes no flapping. A
+ * read is cheap to move, so it goes to whichever copy can answer it.
  */
 final class Source {
   /** Knows which sources need to be looked at. Most do not. */
