@@ -124,9 +124,7 @@ final class Asker {
   }
 
   boolean reachesEveryShard() {
-    return shards.stream()
-        .allMatch(
-            holders -> holders.stream().anyMatch(one -> one.link.isOpen() && !one.isSilent()));
+    return shards.stream().allMatch(all -> all.stream().anyMatch(one -> one.link.isOpen()));
   }
 
   /** Shards for one search. Several have a node that is to search them together, at once. */

@@ -65,7 +65,7 @@ public final class StoreClient {
     asker.onPlan(plan);
   }
 
-  /** Whether each shard has a holder that is linked and not silent, though it may refuse. */
+  /** Whether it has a link to a holder of each shard. That is known even while it asks nothing. */
   public boolean reachesEveryShard() {
     return asker.reachesEveryShard();
   }

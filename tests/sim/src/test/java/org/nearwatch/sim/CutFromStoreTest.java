@@ -7,6 +7,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Setting;
+import org.nearwatch.core.io.Link;
 import org.nearwatch.delivery.Watching;
 
 /**
@@ -47,5 +48,6 @@ class CutFromStoreTest {
     bazaar.await("its sleep", () -> sleeper.naps.beganBetween(0, bazaar.feed.end()));
     bazaar.world.runFor(1000);
     bazaar.cut(List.of(bazaar.holders(sleeper).get(holder)), Role.STORE);
+    bazaar.world.runFor(Link.SILENCE_MILLIS);
   }
 }

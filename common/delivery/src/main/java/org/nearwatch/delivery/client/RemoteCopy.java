@@ -10,8 +10,8 @@ final class RemoteCopy {
   /** A copy lags when it takes this many reviews to reach where the best copy was. */
   private static final int LAGGING_REVIEWS = 5;
 
-  /** Matchers lose and regain a store that restarts within this of one another. */
-  private static final int CUT_OFF_REVIEWS = 10;
+  /** When the store falls silent for all, matchers lose their links within this of one another. */
+  private static final int CUT_OFF_REVIEWS = 20;
 
   final MatcherLink link;
   final int serial;
