@@ -111,7 +111,7 @@ Two cases are left: the checkpoint is lost on every node, or a segment has lost 
 
 The proof above is about the checkpoint. If only a segment is beyond reading, the checkpoint still says what is removed in all the others, and yet the copy could not load, and erased none of it.
 
-**Fix.** From format level 4 the mend gives such a file a second name, `unread-shard-...`, and leaves its whole stretch of the feed as blanks. The copy then runs and erases in its other segments. The file is deleted once the copy is sound again.
+**Fix.** From format level 4, once all holders are up and none can help, the mend gives such a file a second name, `unread-shard-...`, and leaves its whole stretch of the feed as blanks. The copy then runs and erases in its other segments. The file is deleted once the copy is sound again.
 Unlike other blanks, these let the log trim nothing, since an old folder and the feed are all that can bring a whole segment back. A file that is missing, cut short or refused by the disk is left as before: that may be undone.
 
 **Cost.** The removed posts in that one file stay. No design can erase just those: the checkpoint marks docs by their numbers, and only the rows said which bytes a number means.

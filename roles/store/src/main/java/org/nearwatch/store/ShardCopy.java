@@ -71,6 +71,9 @@ final class ShardCopy {
   /** It needs replacing, nobody has offered a sound one, and the feed was not whole. */
   boolean isSourceless;
 
+  /** It needs replacing, and the last one that was offered would not fit beside it. */
+  boolean hasNoRoomToFetch;
+
   private final Workshop shop;
   private final FeedFollowers followers;
   private CopyPhase phase = CopyPhase.CLOSED;

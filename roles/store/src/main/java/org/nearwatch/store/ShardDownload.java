@@ -122,7 +122,9 @@ final class ShardDownload extends Download {
     Image image = theirs.image().renamed(copy.shelf::newName);
     checkpoint = theirs.with(image);
     files = image.files();
-    if (!shop.hasRoomFor(files.stream().mapToLong(SegmentFile::diskBytes).sum())) {
+    copy.hasNoRoomToFetch =
+        !shop.hasRoomFor(files.stream().mapToLong(SegmentFile::diskBytes).sum());
+    if (copy.hasNoRoomToFetch) {
       onFailure(new IOException("it would not fit"));
     } else if (!lacking.isEmpty() && copy.exists()) {
       checkOwnLacksThemToo();

@@ -62,6 +62,10 @@ final class ShardMend {
   private final Losses losses;
   private final DamagedSegments wreck;
   private final List<Address> lenders;
+
+  /** One that is down may have a sound copy, so nothing is set aside until it is back. */
+  private final boolean holdersAreUp;
+
   private final FeedLoan.Source feed;
   private final Consumer<Result> done;
   private final long beganMillis;
@@ -104,6 +108,7 @@ final class ShardMend {
       ShardCheckpoint from,
       Losses losses,
       List<Address> lenders,
+      boolean holdersAreUp,
       FeedLoan.Source feed,
       Consumer<Result> done) {
     this.shop = shop;
@@ -111,6 +116,7 @@ final class ShardMend {
     this.from = from;
     this.losses = losses;
     this.lenders = new ArrayList<>(lenders);
+    this.holdersAreUp = holdersAreUp;
     this.feed = feed;
     this.done = done;
     loop = shop.env.loop();
@@ -251,12 +257,16 @@ final class ShardMend {
         leavesBlanks -> {
           if (leavesBlanks) {
             replaceBy(patch);
-          } else if (mayBlank && last.isEmpty() && shop.env.level().current() >= ASIDE_LEVEL) {
+          } else if (mayBlank && last.isEmpty() && maySetAside()) {
             setAsideIfBeyondReading(part, patch);
           } else {
             leave(patch, canScar ? last : OptionalLong.empty());
           }
         });
+  }
+
+  private boolean maySetAside() {
+    return holdersAreUp && shop.env.level().current() >= ASIDE_LEVEL;
   }
 
   /**

@@ -11,9 +11,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -71,9 +69,6 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
   private final FeedOrigin origin;
   private final DigestExchange digests;
   private final List<String> filesAtStart;
-
-  /** Those that were offered, and that the disk did not take. */
-  private final SortedSet<Integer> unfetchable = new TreeSet<>();
 
   /** The spares that are being searched for records that a holder lacks. */
   private final Set<Integer> beingCompared = new HashSet<>();
@@ -151,10 +146,14 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
             .filter(copy -> holds(copy.shard) && copy.needsReplacing())
             .map(copy -> copy.shard)
             .toList();
-    copies.values().forEach(copy -> copy.isSourceless &= lacking.contains(copy.shard));
     mends.keySet().retainAll(lacking);
-    unfetchable.retainAll(lacking);
-    unfetchable.stream().map(this::copy).filter(this::hasRoomToMend).forEach(this::mendIfDue);
+    for (ShardCopy copy : copies.values()) {
+      copy.isSourceless &= lacking.contains(copy.shard);
+      copy.hasNoRoomToFetch &= lacking.contains(copy.shard);
+      if (copy.hasNoRoomToFetch && hasRoomToMend(copy)) {
+        mendIfDue(copy);
+      }
+    }
     // Such a fetch is called off once the checkpoint's head has come.
     Stream<Integer> uncompared =
         copies.values().stream()
@@ -220,9 +219,6 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
         outcome -> {
           if (outcome == Download.Failure.OWN_DISK || outcome instanceof ShardDownload.Fetched) {
             pauses.onSent(shard, began);
-          }
-          if (outcome == Download.Failure.OWN_DISK) {
-            unfetchable.add(shard);
           }
         };
     boolean takesScars = copy(shard).isSourceless && isBeyondMending(copy(shard));
@@ -308,7 +304,13 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
           mends.put(copy.shard, result);
         };
     FeedLoan.Source feed = new FeedLoan.Source(env, logs, restoredAt);
-    new ShardMend(shop, copy, damaged, plan.losses(), lenders(), feed, rest).start();
+    boolean holdersAreUp = holders(copy.shard).stream().allMatch(this::isUp);
+    new ShardMend(shop, copy, damaged, plan.losses(), lenders(), holdersAreUp, feed, rest).start();
+  }
+
+  private boolean isUp(String store) {
+    Roster.Sighting sighting = rosters.roster().sightings().get(store);
+    return sighting != null && sighting.up();
   }
 
   private List<Address> lenders() {
@@ -410,13 +412,14 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
                     ("it needs a copy of %s (%s), no store node that is up has one, and the feed"
                             + " cannot make it: start a store node on a disk that has it%s")
                         .formatted(shards, lack, shop.folders.hasGoneBack() ? GONE_BACK : "")));
-    listBy(copy -> unfetchable.contains(copy.shard) && copy.mendable() != null ? "damaged" : null)
+    listBy(copy -> copy.hasNoRoomToFetch && copy.mendable() != null ? "damaged" : null)
         .forEach(
             (state, shards) ->
                 status.trouble(
                     Trouble.Harm.AT_RISK,
-                    ("its copy of %s is %s, and its disk has not taken a sound one, so the log must"
-                            + " keep ever more feed for it: if that lasts, free space, or drain it")
+                    ("its copy of %s is %s, and its disk has no room for a sound one, so the log"
+                         + " must keep ever more feed for it: if that lasts, free space, or drain"
+                         + " it")
                         .formatted(shards, state)));
     listBy(ShardCopy::hold)
         .forEach((hold, shards) -> status.trouble(Trouble.Harm.NO_READS, hold.words(shards)));
