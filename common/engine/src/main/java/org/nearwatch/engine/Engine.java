@@ -344,7 +344,9 @@ public final class Engine {
     Loader loader = new Loader(Dictionary.of(store.index), size());
     int flags = Subscriptions.WATCHED | Subscriptions.CHANGED;
     store.subscriptions.forEach(record -> loader.copy(store, record, flags));
+    long sleepingChanges = store.sleepingChanges;
     store = loader.finish(tuning.scan());
+    store.sleepingChanges = sleepingChanges;
     summaries.noteAll(store);
   }
 
@@ -446,6 +448,25 @@ public final class Engine {
   /** How many subscriptions are asleep. They are short, but not among the {@link #shortCount}. */
   public int sleepers() {
     return store.subscriptions.sleepers();
+  }
+
+  /** The part of {@link #bytes} that is only kept free, for the sleepers to wake. */
+  public long wakingBytes() {
+    return store.wakingBytes();
+  }
+
+  public TermSample sampleOfSleepers() {
+    return store.sleeping.lowest();
+  }
+
+  /** Rises with each word that the sleepers gain or lose. */
+  public long sleepingChanges() {
+    return store.sleepingChanges;
+  }
+
+  /** How many words the sleepers have, with repeats. */
+  public long sleepingWords() {
+    return store.sleepingWords;
   }
 
   /** Subscriptions put to sleep. */
@@ -790,7 +811,7 @@ public final class Engine {
     return store.index.lists.size() + store.filters.index.lists.size();
   }
 
-  /** The heap that the subscriptions, results and index hold, spare room included. */
+  /** The heap that the subscriptions, results and index hold, with spare room and that to wake. */
   public long bytes() {
     long toSleep = judge.usage.isLazy() && hasSpares() ? Math.max(0, store.roomToSleep()) : 0;
     return store.bytes() + toSleep + ended.bytes() + judge.reaches.wants.bytes();

@@ -17,14 +17,17 @@ final class Store {
   /** Waste below this is not worth a rebuild. */
   private static final int SPARE_BYTES = 64 << 10;
 
-  /** About what a sleeper's terms will take in the index. The room for that is kept. */
-  private static final int WAKING_BYTES = 48;
-
   final Subscriptions subscriptions;
   final TermIndex index;
   final FilterIndex filters;
   final Sieve sieve;
   final Rarity rarity = new Rarity();
+  final SleepingTerms sleeping = new SleepingTerms();
+
+  /** How many words its sleepers have, and how many have ever been added to those or taken away. */
+  long sleepingWords;
+
+  long sleepingChanges;
 
   Store(Scan scan) {
     this.subscriptions = new Subscriptions(0);
@@ -41,6 +44,15 @@ final class Store {
     if (subscriptions.hasFiltered()) {
       subscriptions.forEachInMemory(filters::add);
     }
+    if (subscriptions.sleepers() > 0) {
+      subscriptions.forEachWithTail(record -> countIfAsleep(record, 1));
+    }
+  }
+
+  private void countIfAsleep(int record, int sign) {
+    int words = sleeping.count(subscriptions.arena.page(record), Arena.at(record), sign);
+    sleepingWords += (long) sign * words;
+    sleepingChanges += words;
   }
 
   int size() {
@@ -60,11 +72,18 @@ final class Store {
     return roomToSleep() < -SPARE_BYTES;
   }
 
+  /** What is kept for the sleepers' terms, beside the blocks that those have left in the index. */
+  long wakingBytes() {
+    return Math.max(
+        0, sleeping.wakingBytes() - index.slab.freedBytes() - filters.index.slab.freedBytes());
+  }
+
   long bytes() {
     return subscriptions.arena.reservedBytes()
         + index.slab.reservedBytes()
         + subscriptions.byPosition.bytes()
-        + (long) WAKING_BYTES * subscriptions.sleepers()
+        + sleeping.bytes()
+        + wakingBytes()
         + subscriptions.versions.bytes()
         + index.lists.bytes()
         + sieve.bytes()
@@ -156,6 +175,7 @@ final class Store {
           int made = subscriptions.add(shape, vector, 0, 0, words.to);
           Subscriptions.spell(
               subscriptions.arena.page(made), Arena.at(made), words.data, 0, words.to);
+          countIfAsleep(made, 1);
           return made;
         });
   }
@@ -347,6 +367,7 @@ final class Store {
       index.remove(Subscriptions.term(page, at, i), place, record);
     }
     filters.remove(record);
+    countIfAsleep(record, -1);
     subscriptions.remove(record);
   }
 

@@ -37,6 +37,11 @@ public record Want(
     return widen == 0;
   }
 
+  /** The length of its words. */
+  public int wordBytes() {
+    return Records.wordsTo(subscribe, 0) - Records.wordsFrom(subscribe, 0);
+  }
+
   /** Its part of a widen record. */
   public Widen.Entry widenEntry() {
     return widenEntry(rank);

@@ -41,6 +41,9 @@ final class ClientRoute {
   /** Its engine's count of subscribes when it last sent a narrowing. */
   long arrivalsAtStamp;
 
+  /** Its engine's {@link Engine#sleepingChanges} when all its routers last had a sample. */
+  long sleepingChangesAtSample;
+
   boolean open = true;
   boolean caughtUp;
 

@@ -98,6 +98,7 @@ final class Pool {
           former.stream().filter(link -> link.address.equals(router)).findAny().orElse(null);
       former.remove(known);
       links.add(known == null ? dial.apply(router) : known);
+      links.getLast().setStandby(links.size() > turns);
     }
     former.forEach(RouterLink::close);
   }

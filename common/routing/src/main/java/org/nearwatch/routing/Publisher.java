@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.engine.TermSample;
 import org.nearwatch.routing.RouteProtocol.Request;
 
 /** Sends summaries to the routers that ask for them, and then keeps those narrow. */
@@ -25,6 +26,9 @@ final class Publisher {
    * posts there is none, so an empty one is sent after so many subscribes.
    */
   private static final int ARRIVALS_TO_A_STAMP = 256;
+
+  /** Routers get a new sample of the sleepers once one in so many of their words has changed. */
+  private static final int WORDS_TO_A_CHANGED_ONE = 32;
 
   private record Order(
       RouterLink link, ClientRoute route, long source, long leastStamp, boolean whole) {
@@ -100,6 +104,9 @@ final class Publisher {
         .min()
         .ifPresent(route.engine::resumeSummaries);
     due.forEach(order -> route.audience.put(order.link(), order.source()));
+    if (route.engine.sleepingChanges() > 0) {
+      sendSleepers(route);
+    }
     if (whole.size() < due.size()) {
       // Even with no box to narrow, a router must hear how many terms there are.
       boxes.clear();
@@ -140,6 +147,9 @@ final class Publisher {
   void narrow(List<ClientRoute> moved) {
     List<ClientRoute> sources = new ArrayList<>();
     for (ClientRoute route : moved) {
+      if (!route.audience.isEmpty() && owesSample(route)) {
+        sendSleepers(route);
+      }
       if (!route.audience.isEmpty() && (route.engine.hasNarrowings() || owesStamp(route))) {
         sources.add(route);
       }
@@ -151,6 +161,23 @@ final class Publisher {
         queue(route);
       }
     }
+  }
+
+  private static boolean owesSample(ClientRoute route) {
+    long changes = route.engine.sleepingChanges() - route.sleepingChangesAtSample;
+    return changes > route.engine.sleepingWords() / WORDS_TO_A_CHANGED_ONE;
+  }
+
+  /** It goes before the narrowings that free their boxes, so their room never looks free. */
+  private static void sendSleepers(ClientRoute route) {
+    route.sleepingChangesAtSample = route.engine.sleepingChanges();
+    TermSample sample = route.engine.sampleOfSleepers();
+    route.audience.forEach(
+        (link, source) -> {
+          if (link.knowsRoom()) {
+            sample.write(link.request(Request.SLEEPERS).varint(source));
+          }
+        });
   }
 
   /** An inexact copy's circles may be too small, and then so are its boxes until it is exact. */

@@ -186,6 +186,10 @@ public final class RouteClient {
     return false;
   }
 
+  public WakeCredit wakeCredit() {
+    return new WakeCredit(pool);
+  }
+
   /** Whether a router is passing on the feed. */
   public boolean isServed() {
     return pool.isServed();

@@ -7,13 +7,19 @@ import org.nearwatch.core.wire.Format;
  * kind. A matcher's message is any number of requests, and a router's is one reply.
  */
 public final class RouteProtocol {
-  public static final Format SERVICE = new Format("routes", 8).raisedAt(3);
+  public static final Format SERVICE = new Format("routes", 8).raisedAt(3).raisedAt(4);
 
   /** The version from which a router knows SOUND. */
   static final int SOUNDS = 9;
 
   /** The version from which a box that looks like a disc is one. An older router sees a box. */
   static final int DISCS = 9;
+
+  /** The version from which both ends know SLEEPERS, STANDING and WAKES. */
+  public static final int ROOMS = 10;
+
+  /** A router has room for all sleepers to wake. That holds until it says otherwise. */
+  public static final long ANY_WAKES = Long.MAX_VALUE;
 
   /** The most ticks that a matcher asks for ahead of a copy. It covers a router's worst turn. */
   public static final int WINDOW_TICKS = 64;
@@ -61,7 +67,17 @@ public final class RouteProtocol {
      */
     NARROW,
     /** The newest tick that the matcher knows of. The router answers ECHO. */
-    SOUND
+    SOUND,
+    /**
+     * Source, and a sample of the terms of its group's sleepers, in the place of the last. A source
+     * that narrows before it has sent one has no sleepers.
+     */
+    SLEEPERS,
+    /**
+     * Whether the router is only a standby for this matcher, and whether the matcher's heap is too
+     * small for its sleepers to wake. Both are false until it is told.
+     */
+    STANDING
   }
 
   /** From the router. */
@@ -89,7 +105,9 @@ public final class RouteProtocol {
     /** In place of beats: it runs, but does not hear the feed, or is busy taking in summaries. */
     DEAF,
     /** By how many ticks the router's newest was past that of a SOUND. */
-    ECHO
+    ECHO,
+    /** How many bytes the matcher's wakes may add to the table from now on. */
+    WAKES
   }
 
   private RouteProtocol() {}

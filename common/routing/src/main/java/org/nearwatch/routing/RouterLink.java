@@ -75,6 +75,11 @@ final class RouterLink implements LinkHandler {
   /** The longest that its live asks have lately waited, and its others; see {@link Pool}. */
   final double[] usualWaitMillis = new double[2];
 
+  /** See {@link WakeCredit}. */
+  long wakeBytes = RouteProtocol.ANY_WAKES;
+
+  private boolean isStandby;
+  private boolean isOverfull;
   private final Listener listener;
   private final Redial link;
   private final Probe probe;
@@ -134,6 +139,30 @@ final class RouterLink implements LinkHandler {
   void sound(long tick) {
     if (isOpen() && link.version() >= RouteProtocol.SOUNDS) {
       request(Request.SOUND).varint(tick);
+    }
+  }
+
+  boolean knowsRoom() {
+    return isOpen() && link.version() >= RouteProtocol.ROOMS;
+  }
+
+  void setStandby(boolean standby) {
+    if (standby != isStandby) {
+      isStandby = standby;
+      tellStanding();
+    }
+  }
+
+  void setOverfull(boolean overfull) {
+    if (overfull != isOverfull) {
+      isOverfull = overfull;
+      tellStanding();
+    }
+  }
+
+  private void tellStanding() {
+    if (knowsRoom()) {
+      request(Request.STANDING).bool(isStandby).bool(isOverfull);
     }
   }
 
@@ -277,6 +306,9 @@ final class RouterLink implements LinkHandler {
   public void onOpen(Link opened) {
     out.clear();
     muteMillis = 0;
+    if (isStandby || isOverfull) {
+      tellStanding();
+    }
     listener.onOpen(this);
   }
 
@@ -305,6 +337,7 @@ final class RouterLink implements LinkHandler {
       case TAKE_OVER -> listener.onChosen(this, false, in.varint(), in.varlong(), in.varlong());
       case RELIEVED -> listener.onRelieved(this, in.varint());
       case ECHO -> listener.onEcho(in.varlong());
+      case WAKES -> wakeBytes = in.varlong();
     }
   }
 
@@ -325,6 +358,7 @@ final class RouterLink implements LinkHandler {
 
   private void forget() {
     newestTick = -1;
+    wakeBytes = RouteProtocol.ANY_WAKES;
     probe.reset();
     unsent.clear();
     backlog.clear();

@@ -45,6 +45,7 @@ import org.nearwatch.matcher.refill.RefillWiring;
 import org.nearwatch.matcher.refill.StorePast;
 import org.nearwatch.matcher.room.RoomMeter;
 import org.nearwatch.matcher.room.Unloader;
+import org.nearwatch.matcher.room.WakeRoom;
 import org.nearwatch.matcher.sleep.SleepWriter;
 import org.nearwatch.matcher.storeless.LastCopies;
 import org.nearwatch.placement.LoadMeter;
@@ -94,6 +95,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies, RebuildH
   private final TimeSheet sheet;
   private final EngineWork work;
   private final RoomMeter room;
+  private final WakeRoom wakeRoom;
   private final Lineage lineage;
   private final Unloader unloader;
 
@@ -151,6 +153,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies, RebuildH
     mender = new BodyMender(env, logs, store, self, storage, copies, this::holdsMending);
     longPosts = new LongPosts(room.heap().recentPostBytes());
     borrower = new Borrower(loop, store, mender, bodies, longPosts);
+    wakeRoom = new WakeRoom(loop, room, routes.wakeCredit());
     refills = new RefillWiring(env, logs, store, routes, bodies, this::mayStock);
     room.countWants(refills::bytes);
     lastCopies = new LastCopies(env, logs, self, storage, copies, changed);
@@ -201,8 +204,9 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies, RebuildH
     mender.follow(plan);
     if (!refills.hasBegun() && plan.hasStore()) {
       sleepWriter =
-          new SleepWriter(env, cluster, plan, this::running, routes::isSource, changes::isRead);
-      refills.begin(running());
+          new SleepWriter(
+              env, cluster, plan, this::running, routes::isSource, changes::isRead, wakeRoom);
+      refills.begin(running(), wakeRoom, room.heap().refillBytes());
     }
     refills.follow(plan);
     if (sleepWriter != null) {
@@ -473,8 +477,8 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies, RebuildH
   }
 
   @Override
-  public boolean isOverfull() {
-    return room.spareBytes() < 0;
+  public long spareBytes() {
+    return room.spareBytes();
   }
 
   boolean fits(Copy stored) {
@@ -555,6 +559,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies, RebuildH
     if (refills.hasBegun()) {
       status.figure("subscriptions_asleep", engines.stream().mapToLong(Engine::sleepers).sum());
       refills.report(status);
+      wakeRoom.report(status);
       borrower.report(status);
     }
     lastCopies.report(status);

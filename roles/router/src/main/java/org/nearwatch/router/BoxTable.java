@@ -39,10 +39,10 @@ final class BoxTable {
   private static final int GATHERED_CHANGES = 1 << 21;
 
   /** A term's places in the map, which is 30% full just after it has doubled, and before that. */
-  private static final int TERM_BYTES = 40;
+  static final int TERM_BYTES = 40;
 
   /** An array's header, and what rounds it up. */
-  private static final int ARRAY_BYTES = 24;
+  static final int ARRAY_BYTES = 24;
 
   /** A shorter run of one term's changes says too little about how many slots will have it. */
   private static final int TELLING_RUN = 8;
@@ -337,6 +337,13 @@ final class BoxTable {
     leaving.clear();
     termsToSweep = new int[0];
     return false;
+  }
+
+  /** Frees all that has been released, however long that takes. */
+  void sweepAtOnce() {
+    while (!leaving.isEmpty() || !released.isEmpty()) {
+      var _ = sweep();
+    }
   }
 
   /**

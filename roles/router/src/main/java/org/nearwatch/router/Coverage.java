@@ -125,6 +125,10 @@ final class Coverage {
     unsettled.retainAll(sources.groups());
     for (IntIterator groups = unsettled.iterator(); groups.hasNext(); ) {
       int group = groups.nextInt();
+      if (sources.holders(group).stream().allMatch(holder -> holder.session.isTurnedAway())) {
+        groups.remove();
+        continue;
+      }
       boolean kept = sources.choose(group);
       if (table.restsAhead(group, foremostTick(group))) {
         continue;

@@ -16,7 +16,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.nearwatch.core.cluster.NodeStatus;
-import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.cluster.TimeSheet;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
@@ -385,7 +384,6 @@ final class Dispatcher implements TickFetcher.Listener {
         .figure("ticks_whole_total", ticksWhole)
         .figure("ticks_routed_total", ticksRouted)
         .figure("ticks_replayed_total", ticksReplayed)
-        .figure(Signal.ROOM_LEFT_BYTES, RouterHeap.OWN.leftBeside(tableBytes))
         .figure("posts_routed_total", postsRouted)
         .figure("deliveries_total", deliveries)
         .figure("route_bytes_total", bytesSent)

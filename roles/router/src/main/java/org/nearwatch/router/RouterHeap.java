@@ -58,6 +58,16 @@ record RouterHeap(long bytes, boolean isShared) {
     return atMost(0.5) - tableBytes;
   }
 
+  /** Past this the table is cut back. */
+  long mostTableBytes() {
+    return isShared ? 4 * bytes : atMost(0.5) * 3 / 2;
+  }
+
+  /** Wakes stop well short of that, so that new groups still fit. */
+  long mostWokenBytes() {
+    return mostTableBytes() * 5 / 6;
+  }
+
   private long atMost(double share) {
     long spare = isShared ? bytes : Math.max(bytes / 8, bytes - WORKING_BYTES);
     return Math.min((long) (share * (double) bytes), spare);

@@ -10,6 +10,7 @@ import org.nearwatch.core.cluster.Node;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.Room;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.TimeSheet;
 import org.nearwatch.core.io.Address;
@@ -50,6 +51,7 @@ public final class RouterNode implements Node {
   private final Loop loop;
   private final List<Address> logs;
   private final long maxKeptBytes;
+  private final RouterHeap heap;
   private final Map<Link, Session> sessions = new LinkedHashMap<>();
   private final TimeSheet sheet;
   private final long run;
@@ -59,9 +61,20 @@ public final class RouterNode implements Node {
   private long progress;
   private long progressAtMillis;
   private long lagMillis;
+  private long sampledTerms;
   private boolean sweeping;
 
   public RouterNode(Env env, ClusterSpec cluster, NodeSpec self) {
+    this(env, cluster, self, RouterHeap.OWN);
+  }
+
+  /** With a heap of so many bytes, as far as the room of its table goes. */
+  public RouterNode(Env env, ClusterSpec cluster, NodeSpec self, long heapBytes) {
+    this(env, cluster, self, new RouterHeap(heapBytes, /* isShared= */ false));
+  }
+
+  private RouterNode(Env env, ClusterSpec cluster, NodeSpec self, RouterHeap heap) {
+    this.heap = heap;
     this.env = env;
     loop = env.loop();
     sheet = new TimeSheet(loop);
@@ -79,7 +92,8 @@ public final class RouterNode implements Node {
 
   private Session accept(Link link) {
     Session session =
-        new Session(link, parts.coverage, parts.dispatcher, () -> sessions.remove(link));
+        new Session(
+            link, parts.coverage, parts.dispatcher, parts.room, () -> sessions.remove(link));
     sessions.put(link, session);
     session.send(Session.reply(Reply.HELLO).i64(run));
     return session;
@@ -89,6 +103,12 @@ public final class RouterNode implements Node {
     parts.table.gather(isFilling());
     if (parts.coverage.review(sessions.values())) {
       completeAtMillis = loop.nowMillis();
+    }
+    // A matcher that has just started may be about to wake them all.
+    long sampled = parts.coverage.sources.sampledTerms();
+    if ((sampled - sampledTerms) * Room.TERM_ON_ROUTER > heap.mostTableBytes() / 16) {
+      sampledTerms = sampled;
+      parts.room.shareOut();
     }
     long now = loop.nowMillis();
     for (Session session : sessions.values()) {
@@ -112,6 +132,8 @@ public final class RouterNode implements Node {
 
   private void tidy() {
     parts.coverage.sources.dropIdle();
+    parts.room.review();
+    sampledTerms = parts.coverage.sources.sampledTerms();
     parts.dispatcher.weighTable();
     if (!parts.dispatcher.isReplaying()) {
       parts.outline.prune();
@@ -132,6 +154,7 @@ public final class RouterNode implements Node {
   private void beat(long newestTick) {
     for (Session session : sessions.values()) {
       if (session.toldAtMillis <= heardAtMillis - RouteProtocol.BEAT_MILLIS
+          && !session.isTurnedAway()
           && session.isWritable()) {
         session.toldAtMillis = heardAtMillis;
         session.send(Session.reply(Reply.BEAT).varint(newestTick));
@@ -157,6 +180,7 @@ public final class RouterNode implements Node {
         .figure("terms_screened_total", parts.table.screened());
     parts.coverage.sources.report(status);
     parts.dispatcher.report(status);
+    parts.room.report(status);
     sheet.report(status);
   }
 
@@ -167,6 +191,7 @@ public final class RouterNode implements Node {
     final Coverage coverage = new Coverage(table, outline);
     final Dispatcher dispatcher =
         new Dispatcher(env, logs, table, outline, coverage, sheet, maxKeptBytes);
+    final TableRoom room = new TableRoom(heap, table, coverage.sources, sessions.values());
 
     @Override
     public void onNewest(Tick tick) {

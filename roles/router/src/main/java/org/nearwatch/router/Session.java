@@ -11,6 +11,7 @@ import org.nearwatch.core.io.LinkHandler;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.engine.TermSample;
 import org.nearwatch.routing.Boxes;
 import org.nearwatch.routing.RouteProtocol;
 import org.nearwatch.routing.RouteProtocol.Reply;
@@ -32,6 +33,9 @@ final class Session implements LinkHandler {
   /** The highest tick that any of its copies is known to have applied. */
   long tick;
 
+  /** Whether the matcher's heap is too small for its sleepers to wake. */
+  boolean isOverfull;
+
   /** Whether it has asked for live ticks, since it last opened a copy that was far behind. */
   boolean hasKeptUp;
 
@@ -40,13 +44,19 @@ final class Session implements LinkHandler {
   private final Dispatcher dispatcher;
   private final Int2ObjectLinkedOpenHashMap<Holder> holders = new Int2ObjectLinkedOpenHashMap<>();
   private final Long2ObjectLinkedOpenHashMap<Ask> asks = new Long2ObjectLinkedOpenHashMap<>();
+  private final TableRoom room;
   private final Runnable closed;
   private final Boxes boxes = new Boxes();
 
   /** One reply for all the asks of a message that cannot be served. */
   private final WireWriter declined = new WireWriter();
 
-  Session(Link link, Coverage coverage, Dispatcher dispatcher, Runnable closed) {
+  private boolean isStandby;
+  private boolean isTurnedAway;
+  private long wakeBytes = RouteProtocol.ANY_WAKES;
+
+  Session(Link link, Coverage coverage, Dispatcher dispatcher, TableRoom room, Runnable closed) {
+    this.room = room;
     this.link = link;
     this.coverage = coverage;
     this.dispatcher = dispatcher;
@@ -60,6 +70,7 @@ final class Session implements LinkHandler {
   @Override
   public void onMessage(Link from, WireReader in) {
     declined.clear().u8(Reply.DECLINED.ordinal());
+    boolean hasGrown = false;
     while (in.hasMore()) {
       switch (in.oneOf(REQUESTS)) {
         case OPEN -> open(in.varint(), in.varlong(), in.i32());
@@ -71,6 +82,7 @@ final class Session implements LinkHandler {
           boxes.read(in, link.version());
           if (draft != null) {
             draft.add(boxes);
+            hasGrown = true;
           }
         }
         case SUMMARY_PHRASE -> {
@@ -78,11 +90,24 @@ final class Session implements LinkHandler {
           byte[] phrase = in.bytes();
           if (draft != null) {
             draft.addPhrase(phrase);
+            hasGrown = true;
           }
         }
-        case SUMMARY_END ->
-            coverage.sources.complete(this, in.varlong(), position(in), position(in));
+        case SUMMARY_END -> {
+          coverage.sources.complete(this, in.varlong(), position(in), position(in));
+          hasGrown = true;
+        }
         case SOUND -> send(reply(Reply.ECHO).varint(dispatcher.ticksPast(position(in))));
+        case SLEEPERS -> coverage.sources.noteSleepers(this, in.varlong(), TermSample.read(in));
+        case STANDING -> {
+          isStandby = in.bool();
+          isTurnedAway &= isStandby;
+          boolean wasOverfull = isOverfull;
+          isOverfull = in.bool();
+          if (isOverfull && !wasOverfull) {
+            room.shareOut();
+          }
+        }
         case NARROW ->
             coverage.sources.narrow(
                 this,
@@ -95,6 +120,32 @@ final class Session implements LinkHandler {
     }
     if (declined.size() > 1) {
       send(declined);
+    }
+    if (hasGrown) {
+      room.makeRoom();
+    }
+  }
+
+  /** Whether the matcher is of another set of routers, and is served here all the same. */
+  boolean isServedAsStandby() {
+    return isStandby && !isTurnedAway;
+  }
+
+  /** It hears no more of the feed from this router, and so turns to another set. */
+  void turnAway() {
+    isTurnedAway = true;
+  }
+
+  boolean isTurnedAway() {
+    return isTurnedAway;
+  }
+
+  void allowWakes(long bytes) {
+    if (link.version() >= RouteProtocol.ROOMS
+        && Math.min(bytes, wakeBytes) != RouteProtocol.ANY_WAKES
+        && isWritable()) {
+      wakeBytes = bytes;
+      send(reply(Reply.WAKES).varint(bytes));
     }
   }
 
@@ -137,7 +188,7 @@ final class Session implements LinkHandler {
         declined.varint(ask.id());
         continue;
       }
-      if (!dispatcher.hasPassed(ask) && coverage.canServe(ask, position)) {
+      if (!isTurnedAway && !dispatcher.hasPassed(ask) && coverage.canServe(ask, position)) {
         asks.put(ask.id(), ask);
         dispatcher.add(ask);
       } else {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.wire.MalformedException;
+import org.nearwatch.engine.TermSample;
 import org.nearwatch.routing.Boxes;
 import org.nearwatch.routing.RouteProtocol;
 import org.nearwatch.routing.RouteProtocol.Reply;
@@ -77,6 +78,8 @@ final class Sources {
     /** It took over from another copy, and so may never free some of that one's boxes. */
     boolean tookOver;
 
+    boolean hasSentSleepers;
+
     /** How many terms the group had at the stamp, if it has said. */
     int terms = Integer.MAX_VALUE;
 
@@ -100,6 +103,11 @@ final class Sources {
 
   private long lastId;
   private int awaited;
+
+  /** It asks for no more summaries at once. This is low only after the heap was full. */
+  private int mostAwaited = BoxTable.MAX_SLOTS;
+
+  private long samples;
 
   /** The one source whose summary is on its way to replace another that is merely stale. */
   private @Nullable Source replacing;
@@ -197,6 +205,7 @@ final class Sources {
     }
     boolean stampIsAhead = !stays && table.stamp(group) > outline.position();
     if (!table.isFull()
+        && awaited < mostAwaited
         && (!replaces || (!stampIsAhead && (replacing == null || replacing.equals(source))))) {
       Source next = appoint(copies, best, Reply.SUMMARIZE);
       next.draft = table.draft();
@@ -215,7 +224,7 @@ final class Sources {
     Holder foremost = null;
     Holder preferred = null;
     for (Holder holder : copies.holders) {
-      if (holder.located) {
+      if (holder.located && !holder.session.isTurnedAway()) {
         foremost = foremost == null || holder.tick > foremost.tick ? holder : foremost;
         boolean outranks = preferred == null || holder.rank > preferred.rank;
         preferred = outranks && keepsUp(holder.tick) ? holder : preferred;
@@ -338,8 +347,25 @@ final class Sources {
       table.doubtUntil(source.holder.group, exactAt);
       source.stamp = stamp;
       source.terms = terms;
+      if (!source.hasSentSleepers) {
+        table.noteSleepers(source.holder.group, null);
+      }
       narrowedBoxes += boxes.size();
     }
+  }
+
+  void noteSleepers(Session from, long id, TermSample sample) {
+    Source source = find(from, id);
+    if (source != null) {
+      table.noteSleepers(source.holder.group, sample);
+      source.hasSentSleepers = true;
+      samples += sample.distinct();
+    }
+  }
+
+  /** Rises by the number of terms that each sample of sleepers stands for. */
+  long sampledTerms() {
+    return samples;
   }
 
   private boolean isLost(long stamp, long exactAt) {
@@ -367,6 +393,35 @@ final class Sources {
     }
     idleSweeps = idle;
     table.forget(group -> idle.get(group) > IDLE_SWEEPS);
+  }
+
+  /** Frees at once the summaries that no matcher needs, but for those that were turned away. */
+  void dropUnserved() {
+    for (Copies copies : byGroup.values()) {
+      if (copies.source != null && copies.source.holder.session.isTurnedAway()) {
+        relieve(copies);
+      }
+    }
+    table.forget(
+        group ->
+            holders(group).stream().allMatch(holder -> holder.session.isTurnedAway())
+                && !table.isInherited(group));
+    table.sweepAtOnce();
+  }
+
+  /** Frees the summaries that are on their way, and asks for none until {@link #askForMore}. */
+  void giveUpAwaited() {
+    mostAwaited = 0;
+    for (Copies copies : byGroup.values()) {
+      if (copies.source != null && copies.source.draft != null) {
+        relieve(copies);
+      }
+    }
+    table.sweepAtOnce();
+  }
+
+  void askForMore() {
+    mostAwaited = Math.clamp(2L * mostAwaited, 1, BoxTable.MAX_SLOTS);
   }
 
   void report(NodeStatus.Builder status) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.geo.Box;
 import org.nearwatch.core.plan.Losses;
 import org.nearwatch.core.plan.PlanChange;
@@ -25,6 +26,7 @@ import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.Terms;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.record.Widen;
+import org.nearwatch.engine.TermSample;
 import org.nearwatch.routing.Boxes;
 
 /**
@@ -45,6 +47,7 @@ public final class SummaryTable {
   private final BoxTable table = new BoxTable(phrases::remove);
   private final Int2ObjectLinkedOpenHashMap<Summary> byGroup = new Int2ObjectLinkedOpenHashMap<>();
   private final Set<Losses.Gap> gaps = new LinkedHashSet<>();
+  private final Sleepers sleepers = new Sleepers();
   private final Screens screens;
   private final TickRouter router;
 
@@ -400,6 +403,25 @@ public final class SummaryTable {
   /** Does a millisecond or so of freeing dropped boxes, and returns whether that sweep has more. */
   public boolean sweep() {
     return table.sweep();
+  }
+
+  void sweepAtOnce() {
+    table.sweepAtOnce();
+  }
+
+  void noteSleepers(int group, @Nullable TermSample sample) {
+    sleepers.put(group, sample);
+  }
+
+  /**
+   * What it would grow by if all sleepers woke. A parent's count until its heirs have their own.
+   */
+  long sleepersBytes() {
+    sleepers.keepOnly(
+        group ->
+            byGroup.containsKey(group)
+                && (byGroup.get(group).heirs.isEmpty() || isInherited(group)));
+    return sleepers.bytes(table::has);
   }
 
   /** How many pairs of a post's term and a group {@link Screens} has stopped. */

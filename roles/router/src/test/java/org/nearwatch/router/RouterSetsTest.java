@@ -101,6 +101,35 @@ class RouterSetsTest {
   }
 
   @Test
+  void theFirstRouterToReturnServesItsOwnSetAndTakesOfOthersOnlyWhatFits() {
+    RoutingCluster cluster = start(12, 4);
+    NodeSpec first = sorted(cluster).getFirst();
+    long own = RouterHeap.OWN.leftBeside(0) - cluster.figure(first, "room_left_bytes");
+    long ownMatchers = cluster.figure(first, "matchers");
+    // The heap is so small that the table's share is an eighth of it.
+    var heap = new RouterHeap(8 * own, /* isShared= */ false);
+    cluster.routers.forEach(router -> cluster.node(router).kill());
+    cluster.world.runFor(3000);
+
+    cluster.startWithHeap(first, heap.bytes());
+    for (int looks = 0; looks < 20; looks++) {
+      cluster.world.runFor(1000);
+      long table = heap.leftBeside(0) - cluster.figure(first, "room_left_bytes");
+      assertThat(table).isLessThanOrEqualTo(heap.mostTableBytes());
+    }
+    cluster.play(5);
+    cluster.world.runFor(3000);
+
+    long served =
+        IntStream.range(0, GROUPS)
+            .filter(m -> matchers.get(m).copy(m + 1).tick == cluster.newestTick())
+            .count();
+    assertThat(served).isBetween(ownMatchers, GROUPS - 1L);
+    sorted(cluster).subList(1, 12).forEach(cluster::start);
+    cluster.awaitExact();
+  }
+
+  @Test
   void aNewRouterMayChangeEverySetAndNoCopyWaitsForThat() throws Plan.RejectedException {
     RoutingCluster cluster = start(12, 4);
     List<NodeSpec> all = new ArrayList<>(cluster.routers);

@@ -103,6 +103,10 @@ final class RoutingCluster {
     running.put(router, new RouterNode(env, cluster, router));
   }
 
+  void startWithHeap(NodeSpec router, long heapBytes) {
+    running.put(router, new RouterNode(node(router).boot(), cluster, router, heapBytes));
+  }
+
   /** Each tick takes it so long, since it routes one in each task that it schedules for at once. */
   void startSlow(NodeSpec router, long millisATick) {
     Env env = node(router).boot();

@@ -11,6 +11,7 @@ import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.engine.TermSample;
 import org.nearwatch.routing.RouteProtocol.Reply;
 import org.nearwatch.routing.RouteProtocol.Request;
 import org.nearwatch.testkit.SimNetwork;
@@ -61,6 +62,11 @@ public abstract class RouteTap implements SimNetwork.Tap {
           out.i32(in.i32());
         }
         case CLOSE, CANCEL, SOUND -> copyNumber(in, out);
+        case SLEEPERS -> {
+          copyNumber(in, out);
+          TermSample.read(in).write(out);
+        }
+        case STANDING -> out.bool(in.bool()).bool(in.bool());
         case ASK -> copyAsks(in, out);
         case SUMMARY_PHRASE -> out.varint(in.varlong()).bytes(phrase(in.bytes()));
         case SUMMARY_END -> out.varint(in.varlong()).varint(in.varlong()).varint(in.varlong());

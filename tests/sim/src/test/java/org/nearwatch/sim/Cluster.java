@@ -62,6 +62,8 @@ final class Cluster {
   private final DeliveryLimits limits;
   private StoreSizes storeSizes;
   private long heapRoomBytes;
+  private long queueBytes = AMPLE_HEAP.unwrittenBytes();
+  private long routerHeapBytes = 2L << 30;
   private final Dice edits;
   private final UnaryOperator<Settings> fixed;
   private final Map<NodeSpec, Node> nodes = new HashMap<>();
@@ -206,7 +208,7 @@ final class Cluster {
         switch (self.role()) {
           case GATEWAY ->
               startGateway(self, new GatewayNode(env, own, self, limits, Traffic::respell), env);
-          case ROUTER -> new RouterNode(env, own, self);
+          case ROUTER -> new RouterNode(env, own, self, routerHeapBytes);
           case MATCHER -> new MatcherNode(env, own, self, heap());
           case PLANNER -> new PlannerNode(env, own, self);
           case STORE -> new StoreNode(env, own, self, Traffic::respell, _ -> storeSizes);
@@ -235,8 +237,18 @@ final class Cluster {
     heapRoomBytes = bytes;
   }
 
+  /** The same for the part of the heap by which their queues are sized. */
+  void setQueueBytes(long bytes) {
+    queueBytes = bytes;
+  }
+
+  /** The same for routers. */
+  void setRouterHeap(long bytes) {
+    routerHeapBytes = bytes;
+  }
+
   private HeapShares heap() {
-    return new HeapShares(heapRoomBytes, AMPLE_HEAP.unwrittenBytes(), AMPLE_HEAP.requests());
+    return new HeapShares(heapRoomBytes, queueBytes, AMPLE_HEAP.requests());
   }
 
   /** The latest run of a gateway, which may have ended. */

@@ -166,12 +166,21 @@ public final class Phrases {
     return state;
   }
 
-  private void count(byte[] phrase, int sign) {
+  /** What a phrase adds to {@link #bytes}. */
+  public static int bytesOf(byte[] data, int from, int to) {
+    return PHRASE_BYTES + to - from + 2 * Long.BYTES * marksOf(data, from, to);
+  }
+
+  private static int marksOf(byte[] data, int from, int to) {
     int gaps = 0;
-    for (byte b : phrase) {
-      gaps += Terms.isGap(b) ? 1 : 0;
+    for (int at = from; at < to; at++) {
+      gaps += Terms.isGap(data[at]) ? 1 : 0;
     }
-    int own = Math.max(1, gaps) + (phrase.length - gaps) / LETTERS_A_MARK;
+    return Math.max(1, gaps) + (to - from - gaps) / LETTERS_A_MARK;
+  }
+
+  private void count(byte[] phrase, int sign) {
+    int own = marksOf(phrase, 0, phrase.length);
     marks += (long) sign * own;
     stale += sign < 0 ? own : 0;
     implied += ImpliedKeywords.is(phrase, 0, phrase.length) ? sign : 0;

@@ -47,20 +47,20 @@ public final class Copy {
     HOLE
   }
 
-  /** An engine's bytes, and the places in its results. */
-  public record Weight(long bytes, long places) {
-    public static final Weight NOTHING = new Weight(0, 0);
+  /** An engine's bytes, the places in its results, and its {@link Engine#wakingBytes}. */
+  public record Weight(long bytes, long places, long waking) {
+    public static final Weight NOTHING = new Weight(0, 0, 0);
 
     public static Weight of(Engine engine) {
-      return new Weight(engine.bytes(), engine.mostReferences());
+      return new Weight(engine.bytes(), engine.mostReferences(), engine.wakingBytes());
     }
 
     public Weight plus(Weight other) {
-      return new Weight(bytes + other.bytes, places + other.places);
+      return new Weight(bytes + other.bytes, places + other.places, waking + other.waking);
     }
 
     Weight dividedBy(int parts) {
-      return new Weight(bytes / parts, places / parts);
+      return new Weight(bytes / parts, places / parts, waking / parts);
     }
   }
 

@@ -18,8 +18,8 @@ public interface RebuildHost {
   /** Whether the disk must catch up before more bodies are stored. */
   boolean isHeld();
 
-  /** Whether the heap holds more than it may. */
-  boolean isOverfull();
+  /** How much more the heap may hold; negative if it holds too much. */
+  long spareBytes();
 
   /** The group was dropped because the heap became too full. */
   void onOverflow(int group);

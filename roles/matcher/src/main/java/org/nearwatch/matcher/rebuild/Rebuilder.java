@@ -33,6 +33,7 @@ import org.nearwatch.feed.FeedReader;
 import org.nearwatch.matcher.copy.Copy;
 import org.nearwatch.matcher.disk.FeedMark;
 import org.nearwatch.matcher.refill.LongPosts;
+import org.nearwatch.matcher.room.HeapShares;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -136,7 +137,7 @@ public final class Rebuilder {
         adoption = new Adoption(env, host, plan, next.group(), next.engine(), this::reviewAdoption);
       }
       Part part = adopting.get(adoption.group());
-      if (part != null && host.isOverfull()) {
+      if (part != null && host.spareBytes() < 0) {
         putOff(part.group());
       } else if (part != null && adoption.isDone()) {
         awaitPass(new Part(part.group(), part.engine(), List.of(), adoption.exactAt()));
@@ -197,10 +198,12 @@ public final class Rebuilder {
 
   public Copy.Weight weight() {
     long phraseBytes =
-        passesByOrigin.values().stream().mapToLong(pass -> pass.phrases.bytes()).sum();
+        passesByOrigin.values().stream()
+            .mapToLong(pass -> pass.phrases.bytes() - pass.workBytes)
+            .sum();
     return engines()
         .map(Copy.Weight::of)
-        .reduce(new Copy.Weight(phraseBytes, 0), Copy.Weight::plus);
+        .reduce(new Copy.Weight(phraseBytes, 0, 0), Copy.Weight::plus);
   }
 
   private Stream<Engine> engines() {
@@ -229,6 +232,9 @@ public final class Rebuilder {
     private final RecordBatch batch = new RecordBatch(new Phrases());
     private final Phrases phrases = new Phrases();
     private long position;
+
+    /** The part of its phrases that the room does not count, since it is work on one group. */
+    private long workBytes;
 
     Pass(long origin) {
       this.origin = origin;
@@ -269,7 +275,7 @@ public final class Rebuilder {
       List<Part> done =
           parts.values().stream().filter(part -> tick.endPosition() >= part.through()).toList();
       done.forEach(this::finish);
-      while (!parts.isEmpty() && host.isOverfull()) {
+      while (!parts.isEmpty() && host.spareBytes() < 0) {
         Group group = parts.pollLastEntry().getValue().group();
         LOG.warn("the heap is full, so group {} is rebuilt later", group.id());
         retryAtMillisByOrigin.put(origin, env.loop().nowMillis() + RETRY_MILLIS);
@@ -284,15 +290,26 @@ public final class Rebuilder {
       }
     }
 
-    /** Groups join until the first tick, so those that were lost together share a pass. */
+    /**
+     * Groups join until the first tick, so those that were lost together share a pass. Their
+     * phrases can take more heap here than in their engines. So any but the first of all passes
+     * joins only if there is room for that, or else waits for another.
+     */
     private void takeWaiting() {
       for (Part part : List.copyOf(waiting.values())) {
-        if (origin(part.group()) == origin) {
+        boolean isFirst = passesByOrigin.values().stream().allMatch(pass -> pass.parts.isEmpty());
+        if (origin(part.group()) == origin && (isFirst || hasRoomForPhrases(part))) {
           waiting.remove(part.group().id());
           parts.put(part.group().id(), part);
           part.engines().forEach(engine -> engine.forEachKeyword(phrases::add));
+          workBytes = isFirst ? phrases.bytes() : workBytes;
         }
       }
+    }
+
+    private boolean hasRoomForPhrases(Part part) {
+      long bytes = part.engines().filter(each -> each.size() > 0).mapToLong(Engine::bytes).sum();
+      return HeapShares.WORK_A_GROUP_BYTE * bytes <= Math.max(0, host.spareBytes());
     }
 
     private void learn(long position, byte[] data, int at, int length) {

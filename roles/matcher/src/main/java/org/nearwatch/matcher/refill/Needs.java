@@ -76,6 +76,9 @@ final class Needs {
 
     final LongLinkedOpenHashSet due = new LongLinkedOpenHashSet(0);
 
+    /** The length of the searches that were taken from it, and are being asked for. */
+    long askedBytes;
+
     int size() {
       return deferred.size() + due.size();
     }
@@ -84,6 +87,8 @@ final class Needs {
   /** Subscriptions for which a record is in the feed, and the copy has yet to come there. */
   private record Written(long position, List<Want> wants, Runnable applied) {}
 
+  private record Taken(Queue from, int bytes) {}
+
   /** One spell of being short: the position at which it began, and when that was first seen. */
   private record Spell(long since, long seenAtMillis) {}
 
@@ -91,7 +96,11 @@ final class Needs {
   private final Engine engine;
   private final Refiller.Standing standing;
   private final Queue[] queues = new Queue[Urgency.values().length];
-  private final LongOpenHashSet asked = new LongOpenHashSet(0);
+  private final Long2ObjectOpenHashMap<Taken> asked = new Long2ObjectOpenHashMap<>(0);
+
+  /** Sleepers that want to wake, and wait for room. The store owes them nothing. */
+  private final LongLinkedOpenHashSet parked = new LongLinkedOpenHashSet(0);
+
   private final List<Written> written = new ArrayList<>();
 
   /** Those that a survey has failed, and that ask for themselves next. */
@@ -149,7 +158,7 @@ final class Needs {
   }
 
   private boolean isIdle() {
-    return asked.isEmpty() && queued() == 0;
+    return asked.isEmpty() && parked.isEmpty() && queued() == 0;
   }
 
   private void trim() {
@@ -158,6 +167,7 @@ final class Needs {
       queue.due.trim();
     }
     asked.trim();
+    parked.trim();
     apart.trim();
     wakeAnswers.trim();
     spells.trim();
@@ -165,7 +175,7 @@ final class Needs {
 
   private void defer(Want want, long nowMillis) {
     noteShort(want.subscription(), want, nowMillis);
-    if (asked.contains(want.subscription())) {
+    if (asked.containsKey(want.subscription())) {
       return;
     }
     Urgency urgency = Urgency.of(want);
@@ -186,7 +196,7 @@ final class Needs {
     }
   }
 
-  /** The next want that is this copy's to ask for. Give it to one of the three methods below. */
+  /** The next want that is this copy's to ask for. Give it to one of the methods below. */
   @Nullable Want take(Urgency urgency, long nowMillis) {
     LongLinkedOpenHashSet due = queue(urgency).due;
     if (due.isEmpty() || nowMillis < restUntilMillis || !mayAsk()) {
@@ -196,11 +206,45 @@ final class Needs {
     while (!due.isEmpty()) {
       Want want = current(isSource ? due.removeFirstLong() : due.removeLastLong(), nowMillis);
       if (want != null) {
-        asked.add(want.subscription());
+        release(want);
+        asked.put(want.subscription(), new Taken(queue(urgency), want.subscribe().length));
+        queue(urgency).askedBytes += want.subscribe().length;
         return want;
       }
     }
     return null;
+  }
+
+  private void release(Want want) {
+    Taken taken = asked.remove(want.subscription());
+    if (taken != null) {
+      taken.from().askedBytes -= taken.bytes();
+    }
+  }
+
+  long askedBytes(Urgency urgency) {
+    return queue(urgency).askedBytes;
+  }
+
+  void park(Want sleeper) {
+    release(sleeper);
+    spells.remove(sleeper.subscription());
+    wakeAnswers.remove(sleeper.subscription());
+    parked.add(sleeper.subscription());
+  }
+
+  boolean hasParked() {
+    return !parked.isEmpty();
+  }
+
+  /** Gives up to so many of those another turn, the oldest first. */
+  void unpark(int most, long nowMillis) {
+    for (int i = 0; i < most && !parked.isEmpty(); i++) {
+      Want want = current(parked.removeFirstLong(), nowMillis);
+      if (want != null) {
+        defer(want, nowMillis);
+      }
+    }
   }
 
   void setApart(Want want) {
@@ -252,7 +296,7 @@ final class Needs {
   void resume(List<Want> wants, long nowMillis) {
     boolean isSource = standing.isSource();
     for (Want earlier : wants.reversed()) {
-      asked.remove(earlier.subscription());
+      release(earlier);
       Want want = current(earlier.subscription(), nowMillis);
       if (want != null && isSource) {
         queue(Urgency.of(want)).due.addAndMoveToFirst(want.subscription());
@@ -326,7 +370,7 @@ final class Needs {
   }
 
   long bytes() {
-    return (long) ENTRY_BYTES * (queued() + asked.size() + spells.size())
+    return (long) ENTRY_BYTES * (queued() + asked.size() + parked.size() + spells.size())
         + (long) WAKE_ANSWER_BYTES * wakeAnswers.size();
   }
 

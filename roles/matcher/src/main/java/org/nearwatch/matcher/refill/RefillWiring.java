@@ -13,6 +13,7 @@ import org.nearwatch.feed.FeedWriter;
 import org.nearwatch.matcher.copy.Copy;
 import org.nearwatch.matcher.disk.BodyStore;
 import org.nearwatch.matcher.disk.PositionList;
+import org.nearwatch.matcher.room.WakeRoom;
 import org.nearwatch.routing.RouteClient;
 import org.nearwatch.storage.StoreClient;
 
@@ -60,8 +61,8 @@ public final class RefillWiring {
     return backlog;
   }
 
-  public void begin(List<Copy> running) {
-    refiller = new Refiller(env.loop(), new FeedWriter(env, logs), store);
+  public void begin(List<Copy> running, WakeRoom wakeRoom, long laneBytes) {
+    refiller = new Refiller(env.loop(), new FeedWriter(env, logs), store, wakeRoom, laneBytes);
     running.forEach(this::add);
   }
 

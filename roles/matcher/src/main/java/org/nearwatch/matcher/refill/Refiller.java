@@ -22,6 +22,7 @@ import org.nearwatch.feed.FeedWriter;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
 import org.nearwatch.matcher.refill.Needs.Urgency;
+import org.nearwatch.matcher.room.WakeRoom;
 import org.nearwatch.storage.Question;
 import org.nearwatch.storage.StoreClient;
 import org.nearwatch.storage.StoredMatch;
@@ -70,6 +71,11 @@ public final class Refiller {
   private final Loop loop;
   private final FeedWriter writer;
   private final StoreClient store;
+  private final WakeRoom wakeRoom;
+
+  /** The most heap that a lane's searches and questions take, but for one more search. */
+  private final long laneBytes;
+
   private final LateFills lateFills;
   private final RefillTime refillTime = new RefillTime();
   private final SortedMap<Integer, Needs> byGroup = new TreeMap<>();
@@ -90,6 +96,10 @@ public final class Refiller {
 
   private final StandingSurveys standingSurveys = new StandingSurveys();
   private int turn;
+
+  /** A question is written for each shard, and copied once more to be sent. */
+  private int copiesOfAQuestion;
+
   private String obstacle = "";
   private long widens;
   private long fills;
@@ -98,7 +108,10 @@ public final class Refiller {
   private long costlyQuestions;
   private long failures;
 
-  public Refiller(Loop loop, FeedWriter writer, StoreClient store) {
+  public Refiller(
+      Loop loop, FeedWriter writer, StoreClient store, WakeRoom wakeRoom, long laneBytes) {
+    this.wakeRoom = wakeRoom;
+    this.laneBytes = laneBytes;
     this.loop = loop;
     this.writer = writer;
     this.store = store;
@@ -109,6 +122,7 @@ public final class Refiller {
 
   /** Until the newest level is finalized, its rewording is still to come. */
   void follow(Plan plan, FormatLevel level) {
+    copiesOfAQuestion = 2 * plan.shards().size();
     if (plan.level() == level.newest() && !plan.oldSpellings()) {
       standingSurveys.allowAfter(plan.position());
     } else {
@@ -139,6 +153,10 @@ public final class Refiller {
       if (needs.review(loop.nowMillis(), refillMillis)) {
         wanting.add(needs);
       }
+      if (needs.hasParked()) {
+        wakeRoom.noteWait();
+        needs.unpark(wakeRoom.isOpen() ? Round.MOST_QUESTIONS : 0, loop.nowMillis());
+      }
     }
     awaited.advance();
     waking.advance();
@@ -162,7 +180,7 @@ public final class Refiller {
         store.nearestAtAnyCost(
             round.questions().getFirst(),
             round.leastPosition(),
-            costly.open(round, answer -> List.of(Optional.of(answer))));
+            costly.open(round, 0, answer -> List.of(Optional.of(answer))));
       } else {
         round.asking().forEach(this::resume);
       }
@@ -243,6 +261,7 @@ public final class Refiller {
     private final ArrayDeque<Round> passedOver = new ArrayDeque<>();
     private int calls;
     private int writing;
+    private long questionBytes;
     private long restUntilMillis = Long.MIN_VALUE;
 
     Lane(List<Urgency> urgencies, boolean isPaced) {
@@ -268,15 +287,39 @@ public final class Refiller {
       standingSurveys.review(loop.nowMillis());
       Round round = new Round(standingSurveys);
       Collections.rotate(wanting, ++turn);
+      long leftBytes = laneBytes - heldBytes();
       for (Urgency urgency : urgencies) {
         for (Needs needs : wanting) {
           for (Want want;
-              !round.isFull() && (want = needs.take(urgency, loop.nowMillis())) != null; ) {
-            round.add(needs, want);
+              !round.isFull()
+                  && (1 + copiesOfAQuestion) * round.searchBytes() < leftBytes
+                  && (want = needs.take(urgency, loop.nowMillis())) != null; ) {
+            add(round, needs, want);
           }
         }
       }
       return round;
+    }
+
+    private void add(Round round, Needs needs, Want want) {
+      if (want.isAsleep() && !wakeRoom.isOpen()) {
+        needs.park(want);
+        return;
+      }
+      if (want.isAsleep()) {
+        wakeRoom.spend(want);
+      }
+      round.add(needs, want);
+    }
+
+    private long heldBytes() {
+      long bytes = questionBytes;
+      for (Urgency urgency : urgencies) {
+        for (Needs needs : wanting) {
+          bytes += needs.askedBytes(urgency);
+        }
+      }
+      return bytes;
     }
 
     private void widen(Needs needs, List<Want> wants) {
@@ -301,22 +344,26 @@ public final class Refiller {
         return;
       }
       questions += asked.size();
+      long bytes =
+          copiesOfAQuestion * asked.stream().mapToLong(each -> each.subscribe().length).sum();
       if (equals(awaited) || equals(waking)) {
-        store.nearestPromptly(asked, round.leastPosition(), open(round, answers -> answers));
+        store.nearestPromptly(asked, round.leastPosition(), open(round, bytes, answers -> answers));
       } else {
-        store.nearest(asked, round.leastPosition(), open(round, answers -> answers));
+        store.nearest(asked, round.leastPosition(), open(round, bytes, answers -> answers));
       }
     }
 
     /** Counts a call as open, until the reply hears of it. */
     <T> StoreClient.Reply<T> open(
-        Round round, Function<T, List<Optional<List<StoredMatch>>>> each) {
+        Round round, long bytes, Function<T, List<Optional<List<StoredMatch>>>> each) {
       calls++;
+      questionBytes += bytes;
       long beganMillis = loop.nowMillis();
       return new StoreClient.Reply<>() {
         @Override
         public void onAnswer(T answer, long position) {
           calls--;
+          questionBytes -= bytes;
           refillTime.onStep(beganMillis, loop.nowMillis());
           restUntilMillis = isPaced ? 2 * loop.nowMillis() - beganMillis : restUntilMillis;
           List<Optional<List<StoredMatch>>> answers = each.apply(answer);
@@ -331,6 +378,7 @@ public final class Refiller {
         @Override
         public void onUnavailable(int shard) {
           calls--;
+          questionBytes -= bytes;
           String cause = "no copy of its shard " + shard + " answers";
           round.asking().forEach((needs, wants) -> fail(needs, wants, cause));
         }

@@ -67,6 +67,7 @@ final class Round {
   private int surveyBytes;
   private int size;
   private int terms;
+  private long searchBytes;
   private long lastWiden;
   private final StandingSurveys standing;
   private final Map<Survey.Subject, Survey> standingBySubject = new HashMap<>();
@@ -77,8 +78,9 @@ final class Round {
 
   void add(Needs needs, Want want) {
     size++;
+    searchBytes += want.subscribe().length;
     if (want.needsWiden()) {
-      terms += want.terms().length + want.widenEntry().words().length / Integer.BYTES;
+      terms += want.terms().length + (want.isAsleep() ? want.wordBytes() / Integer.BYTES : 0);
     }
     if (want.needsWiden() && !want.isAsleep()) {
       widening.computeIfAbsent(needs, _ -> new ArrayList<>()).add(want);
@@ -141,6 +143,11 @@ final class Round {
 
   int size() {
     return size;
+  }
+
+  /** The length of all its searches, of which any may come to be a question. */
+  long searchBytes() {
+    return searchBytes;
   }
 
   boolean isFull() {

@@ -27,7 +27,7 @@ public record HeapShares(long roomBytes, long unwrittenBytes, int requests, long
   /**
    * What that work takes for each byte of a copy: a snapshot, its list of bodies, and two heirs.
    */
-  private static final int WORK_A_GROUP_BYTE = 3;
+  public static final int WORK_A_GROUP_BYTE = 3;
 
   /** Half of what one snapshot can hold. */
   private static final long MOST_GROUP_BYTES = 1L << 30;
@@ -67,13 +67,18 @@ public record HeapShares(long roomBytes, long unwrittenBytes, int requests, long
    * a group that grew within {@link #groupLeftBytes}, but the heap may have been larger then.
    */
   boolean fitsSnapshot(long needBytes, Copy.Weight copy) {
-    long work = copy.bytes() + 2 * Long.BYTES * copy.places();
+    long work = copy.bytes() - copy.waking() + 2 * Long.BYTES * copy.places();
     return needBytes + work <= mostBytes() + groupWorkBytes && copy.bytes() < Integer.MAX_VALUE;
   }
 
   /** A 128th of the heap, since some twenty files of bodies can be in memory at once. */
   public long fileBytes() {
     return unwrittenBytes / 8;
+  }
+
+  /** For the searches that one lane of refills has in hand, and its questions to the store. */
+  public long refillBytes() {
+    return unwrittenBytes / 2;
   }
 
   /** For the latest long posts: at most about 2 s of 10,000 listings a second. */

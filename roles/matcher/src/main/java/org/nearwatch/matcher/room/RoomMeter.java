@@ -17,7 +17,8 @@ import org.nearwatch.matcher.disk.Storage;
 /**
  * Counts what the copies need of the heap and the disk, against what there is. It counts rather
  * than asks the collector, whose figure is mostly garbage. A subscription goes on growing as posts
- * fill its result, so bodies that are still to come are counted too. See journal/room.md.
+ * fill its result, so bodies that are still to come are counted too, and so are the terms of
+ * sleepers. See journal/room.md.
  */
 public final class RoomMeter {
   /** Results share posts, but old ones few. See journal/aged-state.md. */
@@ -44,7 +45,12 @@ public final class RoomMeter {
   /** The same for the disk. */
   private static final double DISK_AN_ENGINE_BYTE = 5.4;
 
-  private record Need(long engines, long heap, long disk) {}
+  /** {@code waking} is the part of the heap that is only kept for sleepers. */
+  private record Need(long engines, long heap, long waking, long disk) {
+    long heapNow() {
+      return heap - waking;
+    }
+  }
 
   private final DiskMeter disk;
   private final HeapShares heap;
@@ -110,7 +116,7 @@ public final class RoomMeter {
 
   /** Whether another copy may be fetched. The plan can be older than the growth of its groups. */
   public boolean hasHeapLeft() {
-    return need().heap() < heap.roomBytes();
+    return need().heapNow() < heap.roomBytes();
   }
 
   public boolean hasDiskLeft() {
@@ -119,17 +125,35 @@ public final class RoomMeter {
 
   /** How much more heap the copies may take before some must be unloaded. */
   public long spareBytes() {
-    return heap.mostBytes() - need().heap();
+    return heap.mostBytes() - need().heapNow();
+  }
+
+  /** The same if all sleepers were awake, and nothing were wanted. */
+  long spareOnceAwakeBytes() {
+    return heap.mostBytes() - need().heap() + wantBytes.getAsLong();
+  }
+
+  boolean keepsAnyToWake() {
+    return weight().waking() > 0;
+  }
+
+  /** What wakes may take if not all fit: half of the way from the room to unloading. */
+  long leftToWakeBytes() {
+    return (heap.roomBytes() + heap.mostBytes()) / 2 - need().heapNow();
   }
 
   /** Notes of which copies no snapshot may be taken. They run on, and can still be split. */
   void markTooLarge() {
-    long need = need().heap();
+    long need = need().heapNow();
     copies.all().forEach(copy -> copy.tooLargeToSave = !heap.fitsSnapshot(need, copy.weight()));
   }
 
   /** What unloading a copy would free. */
-  static long heapBytes(Copy.Weight weight) {
+  static long heldBytes(Copy.Weight weight) {
+    return heapBytes(weight) - weight.waking();
+  }
+
+  private static long heapBytes(Copy.Weight weight) {
     return weight.bytes() + PLACE_HEAP_BYTES * weight.places();
   }
 
@@ -180,6 +204,7 @@ public final class RoomMeter {
             + BODY_HEAP_BYTES * (stored + toCome)
             + wantBytes.getAsLong()
             + (long) HeapShares.REQUEST_BYTES * requests.getAsInt(),
+        weight.waking(),
         Math.max(storage.checkpointBytes(), (long) (CHECKPOINT_SHARE * (double) engines))
             + storage.bodies().diskBytes()
             + storage.bodies().pendingBytes()

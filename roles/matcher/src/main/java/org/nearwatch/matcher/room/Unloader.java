@@ -131,7 +131,7 @@ public final class Unloader {
     LOG.warn("the heap is full, so the copy of group {} waits on the disk", copy.group);
     unloaded++;
     unloadedLive += copy.isLive() && !isSpare(copy) ? 1 : 0;
-    long bytes = RoomMeter.heapBytes(copy.weight());
+    long bytes = RoomMeter.heldBytes(copy.weight());
     stop.accept(copy);
     onOverflow(copy.group);
     for (Copy stored : copies.revert(copy)) {

@@ -17,9 +17,11 @@ import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Roll;
+import org.nearwatch.engine.Engine;
 import org.nearwatch.feed.FeedWriter;
 import org.nearwatch.feed.Write;
 import org.nearwatch.matcher.copy.Copy;
+import org.nearwatch.matcher.room.WakeRoom;
 
 /**
  * Writes a matcher's keeps and sleeps, in a cluster with a store. No copy sees all watchers, so
@@ -42,6 +44,9 @@ public final class SleepWriter {
   /** Of all copies in one patrol. So many sleeps take each holder some milliseconds. */
   private static final int MOST_NAMED = 4096;
 
+  /** What the queues of wants take for a sleeper that is to wake. */
+  private static final int WANT_BYTES = 44 + 2 * 64;
+
   private static final long DAY_MILLIS = 86_400_000;
 
   /** While changes are read, the plan is told so this often. */
@@ -52,6 +57,7 @@ public final class SleepWriter {
   private final Supplier<List<Copy>> running;
   private final IntPredicate isSource;
   private final BooleanSupplier changesAreRead;
+  private final WakeRoom wakeRoom;
 
   /** For how long one stays awake after it was last used. */
   private final long spellMillis;
@@ -71,7 +77,9 @@ public final class SleepWriter {
       Plan plan,
       Supplier<List<Copy>> running,
       IntPredicate isSource,
-      BooleanSupplier changesAreRead) {
+      BooleanSupplier changesAreRead,
+      WakeRoom wakeRoom) {
+    this.wakeRoom = wakeRoom;
     this.plan = plan;
     this.running = running;
     this.isSource = isSource;
@@ -92,7 +100,38 @@ public final class SleepWriter {
 
   /** Call it before anything takes the copy's wants. */
   public void add(Copy copy) {
-    copy.engine().setLazy(isAllowed());
+    if (copy.engine().sleepers() > 0) {
+      wakeRoom.review();
+    }
+    copy.engine().setLazy(isAllowed() || copy.engine().sleepers() > 0);
+  }
+
+  /**
+   * A copy that stays lazy still answers reads, from the store. All do if their sleepers would not
+   * fit. Otherwise they take turns, if the wants of all would not.
+   */
+  private void wakeAll(List<Copy> copies) {
+    List<Engine> engines = copies.stream().map(Copy::engine).toList();
+    engines.stream().filter(each -> each.sleepers() == 0).forEach(each -> each.setLazy(false));
+    List<Engine> sleeping = engines.stream().filter(each -> each.sleepers() > 0).toList();
+    if (sleeping.isEmpty()) {
+      return;
+    }
+    long mayWake = wakeRoom.spareBytes() / WANT_BYTES;
+    long waking =
+        sleeping.stream().filter(each -> !each.usage().isLazy()).mapToLong(Engine::sleepers).sum();
+    for (Engine engine : sleeping) {
+      if (!wakeRoom.fitsAll()) {
+        engine.setLazy(true);
+        wakeRoom.noteWait();
+      } else if (engine.usage().isLazy()
+          && (waking == 0 || waking + engine.sleepers() <= mayWake)) {
+        engine.setLazy(false);
+        waking += engine.sleepers();
+      }
+      var _ = engine.usage().takeArrived();
+      var _ = engine.usage().takeWatched();
+    }
   }
 
   public void remove(int group) {
@@ -108,13 +147,13 @@ public final class SleepWriter {
 
   private void patrol() {
     tellOfReaders();
-    boolean isAllowed = isAllowed();
     List<Copy> copies = new ArrayList<>(running.get());
-    copies.forEach(copy -> copy.engine().setLazy(isAllowed));
-    if (!isAllowed) {
+    if (!isAllowed()) {
+      wakeAll(copies);
       byGroup.clear();
       return;
     }
+    copies.forEach(copy -> copy.engine().setLazy(true));
     long now = loop.nowMillis();
     copies.stream()
         .mapToLong(copy -> copy.position)
