@@ -12,6 +12,7 @@ import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.record.Terms;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.History;
+import org.nearwatch.feed.Write;
 import org.nearwatch.testkit.SimDisk;
 
 /** A leader that was cut off with writes which it could not commit. */
@@ -29,6 +30,7 @@ public final class DeposedLeader {
     WireWriter entry = Entry.begin(1, 0, Rules.proposed(settings), 0);
     entry.u8(Entry.Item.RUN.ordinal()).i64(steps.getLast().runs().last());
     entry.u8(Entry.Item.FENCES.ordinal()).varint(0);
+    entry.u8(Entry.Item.LEVEL.ordinal()).varint(Write.ANY_LEVEL);
     entry.u8(Entry.Item.WRITES.ordinal()).varint(records.size());
     for (int i = 0; i < records.size(); i++) {
       entry.i64(Terms.mix(i + 1)).i64(i).i64(0).bytes(records.get(i));
