@@ -35,4 +35,4 @@ The planner could have refused a repair that does not fit. That would leave post
 
 **What is left.** A gateway that restarts forgets its charges. It refuses searches that alert while all store nodes are down, but gives out its share once more if they are only behind. The store's own limit then keeps the node alive.
 
-**Tests.** `AlertHeapTest`, two in `AlertFinderTest`, `PostSamplerTest`, `RoomGateTest.theStoresRoomIsGivenOutOnlyOnceWhileItIsDownLoadingOrBehind` and `AlertOutputTest.theRoomIsGivenOutOnlyOnceWhileTheStoreIsDown`.
+**Tests.** `AlertHeapTest`, two in `AlertFinderTest`, `RoomGateTest.theStoresRoomIsGivenOutOnlyOnceWhileItIsDownLoadingOrBehind` and `AlertOutputTest.theRoomIsGivenOutOnlyOnceWhileTheStoreIsDown`.

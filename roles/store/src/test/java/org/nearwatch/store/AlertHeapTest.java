@@ -11,7 +11,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nearwatch.alerts.index.PostSampler;
 import org.nearwatch.core.cluster.Signal;
+import org.nearwatch.core.io.Address;
+import org.nearwatch.core.io.Env;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Tags;
 import org.nearwatch.feed.Outcome;
@@ -141,6 +144,24 @@ class AlertHeapTest {
     rig.world.runFor(200);
 
     assertThat(reader.oldest).isEqualTo(second);
+  }
+
+  @Test
+  void aSampleHasFewerPostsIfTheyAreLongAndStillTellsTheOutput() {
+    start(Rig.SHARDS, "a");
+    Env env = rig.world.node(new Address("sampler", 1)).boot();
+    var sampler = new PostSampler(env, rig.spec.logAddresses(), HEAP_BYTES);
+    env.loop().every(250, sampler::review);
+    var post = new Write(Records.post(0, 0, "red".getBytes(UTF_8), new byte[4000]), null);
+    long beganMillis = rig.world.nowMillis();
+    int posts = 0;
+    for (; rig.world.nowMillis() < beganMillis + 15_000; posts += 4) {
+      rig.log.append(Collections.nCopies(4, post));
+    }
+
+    assertThat(sampler.bytes()).isBetween(1L, HEAP_BYTES / 16L);
+    assertThat(sampler.sample().priceOf(AlertDesk.search(0, "red", ALERTING, 1)).output())
+        .isBetween(0.7 * posts / 15, 1.3 * posts / 15);
   }
 
   private List<Sent> owed(long post) {

@@ -53,8 +53,7 @@ public final class PostSampler {
     boolean hasChanged = false;
     if (open != null && open.tookMillis > 0) {
       glances.add(open);
-      while (glances.size() > GLANCES
-          || (glances.size() > 1 && glances.stream().mapToLong(Glance::bytes).sum() > mostBytes)) {
+      while (glances.size() > GLANCES || (glances.size() > 1 && bytes() > mostBytes)) {
         glances.remove();
       }
       open = null;
@@ -68,6 +67,11 @@ public final class PostSampler {
       env.loop().schedule(pause, this::glance);
     }
     return hasChanged;
+  }
+
+  /** The most heap that its sample takes. */
+  public long bytes() {
+    return glances.stream().mapToLong(Glance::bytes).sum();
   }
 
   private void glance() {
