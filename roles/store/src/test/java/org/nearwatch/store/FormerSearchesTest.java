@@ -199,7 +199,9 @@ class FormerSearchesTest {
   }
 
   private void revise(SubscriptionKey key, String word, Tags tags) {
-    byte[] revision = Revision.of(key, AlertDesk.search(0, word, tags, 1));
+    byte[] first = AlertDesk.search(0, "red", ALERTING, 1);
+    Records.stamp(first, 0, key.anchor(), key.lane(), 0);
+    byte[] revision = Revision.following(key.position(), first, AlertDesk.search(0, word, tags, 1));
     append(List.of(new Write(Edit.ofSearch(rig.committed, false, revision).toRecord(), null)));
   }
 
