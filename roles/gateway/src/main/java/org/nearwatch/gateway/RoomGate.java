@@ -237,6 +237,13 @@ final class RoomGate {
     List<Limit> full = exceededBy(price, price);
     if (full.isEmpty()) {
       Limit limit = exceeded.getFirst();
+      if (limit.role() == Role.STORE && storeRoom.areDown()) {
+        return new Refusal(
+            Room.NONE_LEFT
+                + ": the store nodes are down, and what they had left for searches that alert has"
+                + " been given out; nothing was stored",
+            groups);
+      }
       return new Refusal(
           "subscribes are coming too fast for the %s that the %ss have left; nothing was stored"
               .formatted(limit.room().label(), limit.role().label()),

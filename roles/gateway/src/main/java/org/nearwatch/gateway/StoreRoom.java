@@ -47,6 +47,10 @@ final class StoreRoom {
     seen.clear();
   }
 
+  boolean areDown() {
+    return areDown;
+  }
+
   /** Whether what is left cannot be told until a store node returns. */
   boolean isUnknown() {
     return areDown && !isInformed;

@@ -332,7 +332,7 @@ class RoomGateTest {
     assertThat(whyRefuse(small)).as("behind").contains("too fast");
 
     hearStore(100, 1000, 60_000);
-    assertThat(whyRefuse(small)).as("down").contains("too fast");
+    assertThat(whyRefuse(small)).contains("the store nodes are down");
     hear(new NodeStatus.Builder(STORE).ready(true).position(200), 0);
     review();
     assertThat(whyRefuse(small)).as("loading").contains("too fast");
