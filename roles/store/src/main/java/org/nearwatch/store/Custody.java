@@ -148,7 +148,7 @@ final class Custody {
         && other.position() >= copy.seen().position()
         && (own == null
             || own.ancestry()
-                .agreesWith(other.ancestry().runs(), losses().lastKept(own.ancestry().end())));
+                .agreesWith(other.ancestry().runs(), losses().lastKept(own.position())));
   }
 
   private boolean hearsLog() {
