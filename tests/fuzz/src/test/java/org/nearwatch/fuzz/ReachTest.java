@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.wire.Format;
 
 /**
  * That the seeds of whole nodes still get to the parsers, and that the checks which searches asked
@@ -100,8 +101,12 @@ class ReachTest {
         message[change / 2] += (byte) (change % 2 == 0 ? 1 : -1);
         List<byte[]> input = new ArrayList<>(parts.subList(0, part));
         input.add(new Cue(cue.waitMillis(), service, cue.peer(), message).toBytes());
-        if (target.tally(Parts.join(input)).refusals().stream().anyMatch(wanted)) {
-          return true;
+        try {
+          if (target.tally(Parts.join(input)).refusals().stream().anyMatch(wanted)) {
+            return true;
+          }
+        } catch (Format.UnknownVersionException _) {
+          // The byte named a later format level, which stops a node as it should.
         }
       }
     }
