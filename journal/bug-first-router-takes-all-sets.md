@@ -14,4 +14,7 @@ To ask for no more summaries at the share would not do. All are asked for before
 
 **Cost.** Matchers that are turned away wait for their own set. The sweep that frees them holds the router's loop until it is done.
 
+**On real processes**, with all 32 nodes on three crowded cores, no router ended and no table passed 94 MiB. But 30 s after the others were started only seven routers reported, each with 79 to 91 MiB, and a user got no result in the next 15 s.
+So it is not shown that service returns as soon as it should. That needs a run with more cores.
+
 **Test.** `RouterSetsTest.theFirstRouterToReturnServesItsOwnSetAndTakesOfOthersOnlyWhatFits`.
