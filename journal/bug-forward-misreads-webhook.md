@@ -14,5 +14,6 @@
 **Options that lost.** `HttpURLConnection` takes such a 204 and such hosts, but cannot time out while it sends. Going on at the status, without waiting for the body, would let a slow webhook have any number of open requests.
 
 **One more, from reading.** With `--state` and its output in a file, it synced its place and not the output. A power cut could then lose printed alerts. It now syncs that file after each batch. That was not shown by a power cut.
+A tester of that fix then let a full disk cut a line, and the repeated event was glued to the stump. It now ends such a line first.
 
 **Tests.** `RecipientsTest` and `ForwardTest`.

@@ -2,6 +2,7 @@ package org.nearwatch.cli.user;
 
 import java.io.FileDescriptor;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -119,8 +120,11 @@ public final class ForwardCommand implements Callable<Integer> {
 
   private Recipient recipient() throws IOException {
     if (webhook == null && secretFile == null) {
-      boolean isKept = state != null && Files.isRegularFile(Path.of("/dev/stdout"));
-      return new Printer(spec.commandLine().getOut(), isKept ? FileDescriptor.out::sync : () -> {});
+      PrintWriter out = spec.commandLine().getOut();
+      Path output = Path.of("/dev/stdout");
+      return state != null && Files.isRegularFile(output)
+          ? Printer.appendingTo(output, out, FileDescriptor.out::sync)
+          : new Printer(out, () -> {});
     } else if (webhook == null) {
       throw mistake("--secret-file needs a --webhook");
     } else if (secretFile == null || state == null) {

@@ -75,6 +75,17 @@ class RecipientsTest {
     assertThat(synced).containsExactly("{}\n[]\n");
   }
 
+  @ParameterizedTest
+  @CsvSource({"'', {};", "[];, {};", "[];{, ;{};"})
+  void aLineThatWasCutShortSpoilsNoOther(String before, String added) throws IOException {
+    Path file = Files.writeString(folder.resolve("alerts"), before.replace(';', '\n'));
+    var out = new StringWriter();
+
+    Printer.appendingTo(file, new PrintWriter(out), () -> {}).deliver(List.of("{}"));
+
+    assertThat(out).hasToString(added.replace(';', '\n'));
+  }
+
   /** What the forwarder says of the first answer, or nothing if it takes that for a success. */
   private String firstNote(String answer, boolean closes) throws Exception {
     Path secret = Files.writeString(folder.resolve("secret"), "whsec_" + "A".repeat(32));
