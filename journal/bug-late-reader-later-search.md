@@ -43,7 +43,8 @@ An index on the disk by term, box and time would lift the limit. It was not trie
 - A former search takes about 430 bytes of heap, out of the room that live ones leave. A live one takes 16 more than before.
 - If they overflow, an absent reader gets 410 where it used to get the alerts of the searches that had not changed.
 - The log keeps a day of feed for a day after the last search has ended.
-- A copy whose mend rewrites a held record's segment cannot serve the readers from before. Another copy does, unless all were damaged.
+- A copy that has lost a held record to damage, and was mended, cannot serve the readers from before. Another copy does, unless all were damaged.
+- Finding takes about 14 µs a post, where 0.6.0 took 12.2: `bench alert-index --searches 800000`, one run of each side by side on crowded cores. Rendering, which did not change, was 12% slower in that run too.
 - Until format level 4, the old rule holds.
 
 ## Wrong guesses

@@ -8,12 +8,14 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Revision;
+import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Tags;
 import org.nearwatch.feed.Edit;
@@ -110,6 +112,49 @@ class FormerSearchesTest {
             new Sent(early, lasting.position()),
             new Sent(early, expiring.position()),
             new Sent(late, lasting.position()));
+  }
+
+  @Test
+  void aMendOfTheOnlyCopyKeepsThoseThatItCanRead() throws IOException {
+    start(
+        Rig.SETTINGS.with(Setting.STORE_SHARDS, 1).with(Setting.ALERT_RETENTION_SECONDS, 60),
+        1 << 30);
+    byte[] junk = "J".repeat(12_000).getBytes(ISO_8859_1);
+    Tags large = Tags.NONE.with(Tags.Tag.DATA, junk);
+    var facts = new SubscribeFacts(1, false, 1, 1, new int[0], new byte[0], new byte[0], large);
+    List<SubscriptionKey> keys =
+        append(
+                Stream.of(
+                        AlertDesk.search(0, "red", ALERTING, 1),
+                        AlertDesk.search(1, "red", ALERTING, 1),
+                        Records.subscribe(0, 0, 1, new byte[] {'a'}, facts, new byte[1]))
+                    .map(record -> new Write(record, null))
+                    .toList())
+            .stream()
+            .map(Outcome::key)
+            .toList();
+    IntStream.range(0, 20).forEach(_ -> rig.pad());
+    rig.world.runFor(65_000);
+    rig.trimPast(keys.getLast().position());
+    rig.sizes = Rig.SMALL;
+    rig.restartOn("s0", rig.machine("s0").disk());
+    long post = desk.post("red");
+    unsubscribe(List.of(keys.getFirst(), keys.getLast()));
+    long end = rig.committed;
+    rig.await("a checkpoint", () -> rig.status("s0").durablePosition() >= end);
+    rig.machine("s0").kill();
+    SimDisk disk = rig.machine("s0").disk();
+    for (String name : rig.segments("s0")) {
+      int at = new String(disk.readAll(name), ISO_8859_1).indexOf("J".repeat(100));
+      for (int bit = 0; at >= 0 && bit < 4; bit++) {
+        disk.flipBit(name, at + junk.length / 2, bit);
+      }
+    }
+    rig.start("s0");
+    rig.await("the mend", () -> rig.figure("s0", "shard_mends_total") > 0);
+
+    assertThat(desk.readAllAfter(post - 1).alerted())
+        .containsExactly(keys.get(0).position(), keys.get(1).position());
   }
 
   @Test

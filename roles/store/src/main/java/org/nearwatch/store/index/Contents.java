@@ -266,6 +266,12 @@ public final class Contents {
     }
   }
 
+  /** The same for a record that has been removed already. */
+  void addRemoved(long position, byte[] record) {
+    tail.add(position, record);
+    tail.states.remove(tail.size() - 1);
+  }
+
   /** Adds a {@link Renewal} in the place of any that its post has, if that is live. */
   public void renew(long position, byte[] renewal) throws IOException {
     long post = Renewal.post(renewal, 0);

@@ -1,5 +1,7 @@
 package org.nearwatch.store.index;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -94,6 +96,10 @@ public record DamagedSegments(Disk disk, Image image, long position, boolean cor
       patch.inherit(image.blanks().within(coveredThrough + 1, patch.last()));
       for (int doc : remains.liveDocs(each -> each > coveredThrough)) {
         patch.addOwn(doc, remains.doc(doc));
+      }
+      LongSet former = new LongOpenHashSet(image.formerSearches().versions());
+      for (int doc : remains.removedDocs(each -> each > coveredThrough && former.contains(each))) {
+        patch.addRemoved(remains.doc(doc));
       }
       return patch;
     }

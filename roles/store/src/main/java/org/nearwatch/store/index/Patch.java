@@ -21,6 +21,9 @@ public final class Patch {
 
   private final Long2ObjectSortedMap<byte[]> records = new Long2ObjectAVLTreeMap<>();
 
+  /** Removed docs that are still {@link FormerSearches needed}. None is borrowed. */
+  private final Long2ObjectSortedMap<byte[]> removed = new Long2ObjectAVLTreeMap<>();
+
   /** Where there may be a live doc whose record it lacks. */
   private final Stretches wanted = new Stretches();
 
@@ -91,6 +94,13 @@ public final class Patch {
       spoilt.put(doc.position(), number);
     }
     add(doc);
+  }
+
+  /** Keeps a removed doc, unless its record is empty. */
+  void addRemoved(Stored doc) {
+    if (doc.record().length > 0) {
+      removed.put(doc.position(), doc.record());
+    }
   }
 
   /** Some grafts, and the docs that it has and the segment cannot read. */
@@ -178,7 +188,11 @@ public final class Patch {
 
   /** Whether any doc has yet to be written. */
   public boolean hasMore() {
-    return !records.isEmpty();
+    return !records.isEmpty() || !removed.isEmpty();
+  }
+
+  private static long firstOf(Long2ObjectSortedMap<byte[]> docs) {
+    return docs.isEmpty() ? Long.MAX_VALUE : docs.firstLongKey();
   }
 
   /** Makes a segment of its first docs, in about so much heap, and lets go of them. It blocks. */
@@ -188,8 +202,13 @@ public final class Patch {
     Contents some = Contents.empty(0);
     some.writeAt(() -> formatLevel);
     do {
-      long position = records.firstLongKey();
-      some.addBeside(position, records.remove(position));
+      long position = Math.min(firstOf(records), firstOf(removed));
+      byte[] former = removed.remove(position);
+      if (records.containsKey(position)) {
+        some.addBeside(position, records.remove(position));
+      } else {
+        some.addRemoved(position, former);
+      }
     } while (hasMore() && some.unwrittenBytes() < heapBytes);
     Contents.Snapshot snapshot = some.snapshot();
     snapshot.rewrite().write(disk, name, salt, wallMillis);

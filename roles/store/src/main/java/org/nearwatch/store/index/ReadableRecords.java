@@ -115,6 +115,14 @@ final class ReadableRecords implements Closeable {
     return docs;
   }
 
+  /** The wanted docs that have been removed, and are not gone. */
+  int[] removedDocs(LongPredicate wanted) {
+    long[] all = positions();
+    return IntStream.range(0, size)
+        .filter(doc -> !states.isLive(doc) && !states.isGone(doc) && wanted.test(all[doc]))
+        .toArray();
+  }
+
   /** The record is empty if it cannot be read. */
   Stored doc(int doc) {
     try {
