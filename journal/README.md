@@ -2,6 +2,7 @@
 
 Each entry records one decision or investigation: the problem, the options with their numbers, the choice, and the wrong guesses. Begin with
 [the key decisions](#the-key-decisions). The other entries follow by subject, and those on single bugs, which are over half, come last.
+[state-of-the-fixes](state-of-the-fixes.md) says where each known bug stands.
 
 An entry describes the code as it was when it was written, so its class names, paths, terms and figures may have changed since. The
 [manual](../README.md#manual) describes the present. **Superseded** marks an entry whose design or figures have been replaced.
@@ -406,6 +407,15 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-tight-log-leaves-one-copy](bug-tight-log-leaves-one-copy.md): A log that was short of room trimmed what a sound second holder needed. **Superseded** by [log-keeps-every-copy](log-keeps-every-copy.md).
 - [bug-unreadable-sector](bug-unreadable-sector.md): One unreadable sector took a log node out for good.
 - [bug-ratis-close-deadlock](bug-ratis-close-deadlock.md): A log node whose disk was full for a moment never resumed.
+- [bug-alert-feed-starves-store](bug-alert-feed-starves-store.md): The feed for alerts filled a single server's disk until all posts were refused.
+- [bug-bad-sector-stops-single](bug-bad-sector-stops-single.md): One unreadable sector stopped a single server, though it held nothing that was needed.
+- [bug-flipped-tick-stops-single](bug-flipped-tick-stops-single.md): One flipped bit in a recent tick stopped a single server for good.
+- [bug-second-copy-never-mended](bug-second-copy-never-mended.md): A single server's second copies were not made for old files, and never read.
+- [bug-single-cannot-drop-keys](bug-single-cannot-drop-keys.md): `recover --drop-damaged-keys` failed on a single server.
+- [bug-single-loses-last-writes-silently](bug-single-loses-last-writes-silently.md): After a power cut, a single server took a damaged last write for an unfinished one.
+- [bug-small-retention-exhausts-files](bug-small-retention-exhausts-files.md): With a low `retention_bytes`, one alerting search used up the log's open files.
+- [bug-smaller-log-disk-never-rejoins](bug-smaller-log-disk-never-rejoins.md): A log node with a smaller disk never rejoined once a search alerted.
+- [bug-trimmed-feed-spreads](bug-trimmed-feed-spreads.md): One log disk that was short for seconds cost all three their feed for alerts.
 
 ### Forced recoveries and rollbacks
 
@@ -445,6 +455,10 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-unread-checkpoint-loses-furthest](bug-unread-checkpoint-loses-furthest.md): A read error on the furthest copy lets a stale one win a recovery (open).
 - [bug-choosing-further-copy-loses-shard](bug-choosing-further-copy-loses-shard.md): Choosing a further copy could leave its shard with none.
 - [bug-stale-store-node-answers](bug-stale-store-node-answers.md): A store node that could not reach a rolled-back log answered from the lost history.
+- [bug-changed-search-stops-matchers](bug-changed-search-stops-matchers.md): One changed search ended every matcher, at each start.
+- [bug-lost-finalize-misjudges-alerts](bug-lost-finalize-misjudges-alerts.md): After a recovery that lost a finalize, alerts were false.
+- [bug-parted-copy-replaced-at-start](bug-parted-copy-replaced-at-start.md): A damaged copy of another feed could be replaced just after a restart.
+- [bug-planless-gateway-skips-rules](bug-planless-gateway-skips-rules.md): A gateway with no plan guessed the rules.
 
 ### Backups and restores
 
@@ -473,6 +487,12 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-backup-blames-the-shards](bug-backup-blames-the-shards.md): A backup that spanned a forced recovery blamed the shards.
 - [bug-backup-blames-the-log](bug-backup-blames-the-log.md): A backup that could not write blamed the log, and its time-out might never come.
 - [bug-bodyless-backup-gets-no-store](bug-bodyless-backup-gets-no-store.md): A backup that lacks a post cannot be given a store.
+- [bug-cluster-backup-outgrows-single](bug-cluster-backup-outgrows-single.md): A small single server ran out of heap on a cluster's backup.
+- [bug-founded-search-stops-matchers](bug-founded-search-stops-matchers.md): After a restore had added a store, matchers could take their own folders for another cluster's.
+- [bug-new-store-forgets-spellings](bug-new-store-forgets-spellings.md): A restore that added a store took today's spellings away from `all` and `none`.
+- [bug-new-store-refuses-backup](bug-new-store-refuses-backup.md): One ordinary search made a restore refuse to add a store.
+- [bug-reconcile-keeps-old-searches](bug-reconcile-keeps-old-searches.md): The steps after a restore left changed and paused searches in their old form.
+- [bug-restore-splits-changed-search](bug-restore-splits-changed-search.md): A restore kept half of a changed search.
 
 ### The disks of matchers and store nodes
 
@@ -508,6 +528,12 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-unreadable-post-cannot-leave](bug-unreadable-post-cannot-leave.md): A post that no store node could read could not be withdrawn, and did not expire.
 - [bug-restore-waits-for-lost-record](bug-restore-waits-for-lost-record.md): A restored cluster waited for records that could never come.
 - [bug-scarred-subscribe-stops-restore](bug-scarred-subscribe-stops-restore.md): An unreadable subscribe stops all results after a restore.
+- [bug-cut-matcher-stops-sleepers](bug-cut-matcher-stops-sleepers.md): A matcher that could not reach the store kept half of all sleepers from being read.
+- [bug-damaged-post-stops-other-questions](bug-damaged-post-stops-other-questions.md): One question that met an unreadable post failed the others.
+- [bug-mend-drops-former-searches](bug-mend-drops-former-searches.md): A mend dropped the sound former searches of its segment.
+- [bug-mended-store-hides-withdrawal](bug-mended-store-hides-withdrawal.md): After a store node had mended itself, a resumed stream kept a withdrawn post.
+- [bug-tight-store-never-mends](bug-tight-store-never-mends.md): A store node with less free disk than a shard never repaired a flipped bit.
+- [bug-unreadable-post-old-words](bug-unreadable-post-old-words.md): An equal put alerted if its unreadable post had an earlier release's words.
 
 ### Placement, repairs and lost groups
 
@@ -553,6 +579,13 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-many-shards-kill-returning-store](bug-many-shards-kill-returning-store.md): With 255 shards, a store node that returned ran out of heap.
 - [bug-wordy-bodies](bug-wordy-bodies.md): Wordy posts in results ended a matcher, or silenced the store.
 - [bug-fetches-not-bounded-by-bytes](bug-fetches-not-bounded-by-bytes.md): A matcher's fetches for readers were bounded by count, and not by bytes.
+- [bug-alerts-overfill-heaps](bug-alerts-overfill-heaps.md): Valid use of alerts ended store nodes and gateways.
+- [bug-batch-of-searches-never-fits](bug-batch-of-searches-never-fits.md): A nearly empty server refused a batch of searches for good.
+- [bug-first-router-takes-all-sets](bug-first-router-takes-all-sets.md): The first router to return was given every set's table.
+- [bug-large-searches-close-cluster](bug-large-searches-close-cluster.md): A few hundred large searches got everybody's subscribes refused.
+- [bug-sleeper-reads-kill-nodes](bug-sleeper-reads-kill-nodes.md): Reads of large sleeping searches ended matchers and store nodes.
+- [bug-sleepers-room-given-out-again](bug-sleepers-room-given-out-again.md): A sleeper's room was given out again.
+- [bug-watch-of-large-sleepers](bug-watch-of-large-sleepers.md): One watch of large sleepers ended both matchers.
 
 ### Writes, routing and overload
 
@@ -602,6 +635,11 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-stalled-store-refuses-posts](bug-stalled-store-refuses-posts.md): A store that stood still, or was cold, refused everybody's posts.
 - [bug-surge-falls-on-posts](bug-surge-falls-on-posts.md): A surge's cost fell on those who post.
 - [bug-withdrawals-unpriced](bug-withdrawals-unpriced.md): A heap of withdrawals delayed everybody.
+- [bug-cold-cluster-refuses](bug-cold-cluster-refuses.md): A new cluster refuses a modest writer.
+- [bug-delayed-sending-stores-twice](bug-delayed-sending-stores-twice.md): A delayed sending stored a subscribe twice.
+- [bug-election-reorders-batch](bug-election-reorders-batch.md): A change of leader let the end of a batch overtake its beginning.
+- [bug-keyless-before-finalize](bug-keyless-before-finalize.md): Before a finalize, a keyless repeat could undo a later write.
+- [bug-slow-batch-keeps-old-words](bug-slow-batch-keeps-old-words.md): Posts that were on their way at a finalize kept the old words.
 
 ### Streams and changes
 
@@ -633,6 +671,13 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-spellings-swamp-the-store](bug-spellings-swamp-the-store.md): Keywords with many spellings swamped the store, and a busy store was given more work.
 - [bug-backlog-stops-watches](bug-backlog-stops-watches.md): Other users' late fills, or a queue for the disk, stopped a watch's `progress`. The first fix made resumes repeat.
 - [bug-waits-for-fills-stop-progress](bug-waits-for-fills-stop-progress.md): Waits for fills that overlap stopped `progress`.
+- [bug-alert-reader-chases-short-disk](bug-alert-reader-chases-short-disk.md): A late reader of alerts could chase a short disk's trimming for ever.
+- [bug-alert-reader-waits-at-hole](bug-alert-reader-waits-at-hole.md): A reader of alerts waited for ever at feed that no log node could read.
+- [bug-changed-search-calls-news-old](bug-changed-search-calls-news-old.md): After a change of a search, `/v1/changes` called a recent post `moved_up`.
+- [bug-edit-before-rewording-alerts](bug-edit-before-rewording-alerts.md): An edit of a post that was not yet reworded alerted as `entered`.
+- [bug-late-reader-later-search](bug-late-reader-later-search.md): A reader that was behind was judged by a later version of a search.
+- [bug-moved-group-forgets-expiry](bug-moved-group-forgets-expiry.md): A watch was told `unsubscribed` seconds after its search had expired.
+- [bug-restart-shortens-alert-retention](bug-restart-shortens-alert-retention.md): A restart of the log trimmed feed that readers of alerts were owed.
 
 ### Matching
 
@@ -649,6 +694,11 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-one-double-two-numbers](bug-one-double-two-numbers.md): Two spellings of one double were unequal.
 - [bug-signs-after-a-hyphen](bug-signs-after-a-hyphen.md): `visualc++` missed "Visual-C++".
 - [bug-upgrade-changes-long-numbers](bug-upgrade-changes-long-numbers.md): During an upgrade, two copies gave different results for a filter on a long number.
+- [bug-all-misses-one-value](bug-all-misses-one-value.md): A listing with one tag missed a filter for that tag.
+- [bug-area-forms-refused](bug-area-forms-refused.md): An area was refused as maps export it.
+- [bug-elisions-and-generations](bug-elisions-and-generations.md): `dune` found "d'une", and `iphone 3` found "iPhone 3G".
+- [bug-explain-names-wrong-fields](bug-explain-names-wrong-fields.md): `explain` named fields that the post passed, or that the search lacked.
+- [bug-plurals-find-common-words](bug-plurals-find-common-words.md): Plurals found a language's commonest words, missed loanwords, and refused short searches.
 
 ### Imports
 
@@ -680,6 +730,13 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-newest-job-refused](bug-newest-job-refused.md): The newest load or connector was refused as the older.
 - [bug-slash-id-stops-loads](bug-slash-id-stops-loads.md): Behind a proxy, one id with a slash stopped all later loads.
 - [bug-ledger-withdraws-confirmed-listing](bug-ledger-withdraws-confirmed-listing.md): After a restore, a ledger withdrew a listing that another writer had put.
+- [bug-gzip-cut-between-members](bug-gzip-cut-between-members.md): With `--whole`, a gzip export without its last member withdrew live listings.
+- [bug-import-drops-area-and-pause](bug-import-drops-area-and-pause.md): An imported search lost its area or its pause.
+- [bug-kafka-misreads-change-feeds](bug-kafka-misreads-change-feeds.md): The Kafka sink misread more of what databases send.
+- [bug-kafka-new-topic-loses-start](bug-kafka-new-topic-loses-start.md): The Kafka sink skipped the start of a topic that was made anew.
+- [bug-kafka-reads-on-after-old-disks](bug-kafka-reads-on-after-old-disks.md): The Kafka sink read on after all log disks had gone back.
+- [bug-kafka-skips-deleted-records](bug-kafka-skips-deleted-records.md): The Kafka sink jumped over records that retention had deleted.
+- [bug-postgres-example](bug-postgres-example.md): The PostgreSQL example broke the site's writes, and let the posts drift from the table.
 
 ### Clients and the live page
 
@@ -728,6 +785,12 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-kafka-wide-poll](bug-kafka-wide-poll.md): A poll of over 200 partitions stopped the sink.
 - [bug-live-post-missed-behind-prefix](bug-live-post-missed-behind-prefix.md): Behind a path prefix, the clients said that a live post was absent.
 - [bug-page-takes-prices-for-text](bug-page-takes-prices-for-text.md): The live page took `1,200` for text.
+- [bug-forward-misreads-webhook](bug-forward-misreads-webhook.md): `forward` repeated alerts that had been taken, and kept a place that was refused.
+- [bug-java-keeps-to-quick-broken-gateway](bug-java-keeps-to-quick-broken-gateway.md): The Java client sent every retry back to a gateway that was quick but broken.
+- [bug-page-loses-alerts](bug-page-loses-alerts.md): The live page lost alerts at a reload, and mishandled its area.
+- [bug-python-signals](bug-python-signals.md): A signal's handler or a callback could end a Python stream, or hang all writes.
+- [bug-python-workers-share-socket](bug-python-workers-share-socket.md): Under uWSGI the Python client gave one user another's answers.
+- [bug-search-sent-back-differs](bug-search-sent-back-differs.md): A search that was read and sent back lost digits, or kept what had been changed.
 
 ### Clocks, expiry and erasure
 
@@ -749,6 +812,10 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-overdue-match-stops-group](bug-overdue-match-stops-group.md): One expired post that nobody could read stopped its group's changes.
 - [bug-restart-makes-match-overdue](bug-restart-makes-match-overdue.md): After a matcher's restart, a match that had entered in time was held back.
 - [bug-checker-owes-an-expired-post](bug-checker-owes-an-expired-post.md): The fault tests' checker demanded a result for a post that came expired.
+- [bug-erasure-falsely-late](bug-erasure-falsely-late.md): A sound cluster said that it could not erase.
+- [bug-first-search-stays](bug-first-search-stays.md): The store keeps a changed subscription's first search until the subscription ends.
+- [bug-overdue-after-outage](bug-overdue-after-outage.md): Just after an outage, a relisting alerted nobody, and an expired search was alerted.
+- [bug-slow-clock-trims-alert-feed](bug-slow-clock-trims-alert-feed.md): One slow clock, with a host down, made the log drop all its feed for alerts.
 
 ### Access
 
@@ -788,3 +855,5 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-drop-takes-sound-keys](bug-drop-takes-sound-keys.md): Dropping damaged retry keys dropped sound ones too.
 - [bug-alerts-gone-on-one-log-node](bug-alerts-gone-on-one-log-node.md): A reader of alerts got 410 for feed that two log nodes still had.
 - [bug-alert-reader-chases-trimming](bug-alert-reader-chases-trimming.md): The `oldest` of a 410 was trimmed before it was told.
+- [bug-gate-misjudges-expiries](bug-gate-misjudges-expiries.md): The bench's gate called right results inexact, and passed lost expiries.
+- [bug-single-server-starts](bug-single-server-starts.md): Four small faults in a single server's start.

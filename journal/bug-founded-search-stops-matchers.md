@@ -1,6 +1,6 @@
 # After a restore had added a store, matchers could take their own folders for another cluster's
 
-**Found by** the fixer of [the changed search that ended matchers](bug-changed-search-stops-matchers.md), by asking which other record a matcher keeps in another form than the log does.
+**Found by** the author of the fix for [the changed search that ended matchers](bug-changed-search-stops-matchers.md), by asking which other record a matcher keeps in another form than the log does.
 
 **How it showed.** On real processes, a cluster with one search was given a store. Its matchers rebuilt their groups while the router was still down, and were restarted. Both then said that their folders had seen another feed, and served nothing. By the code, a forced recovery would have ended them too, for as long as the log kept the backup's feed and few records had followed.
 
