@@ -56,11 +56,19 @@ class UnreadablePostsTest {
 
   @Test
   void aSleeperCanBeReadOnceItIsWithdrawn() throws IOException {
-    begin(600);
-    // No other lamp may be in the block that goes bad, or the wake could go on needing that one.
     String margin = " ".repeat(BLOCK_BYTES);
     byte[] body = Traffic.bodyWithId("0", (margin + SPOILT + margin).getBytes(UTF_8));
-    spoilUnread(Records.post(0, 0, "lamp".getBytes(UTF_8), body));
+    assertSleeperIsReadAfterWithdrawal(Records.post(0, 0, "lamp".getBytes(UTF_8), body));
+  }
+
+  @Test
+  void alsoIfFartherLampsShareItsBlock() throws IOException {
+    assertSleeperIsReadAfterWithdrawal(lamp());
+  }
+
+  private void assertSleeperIsReadAfterWithdrawal(byte[] post) throws IOException {
+    begin(600);
+    spoilUnread(post);
     var _ = bazaar.read(search, GatewayNode.NEWEST);
 
     bazaar.write(Bazaar.withdrawal(0));
