@@ -15,6 +15,8 @@
 
 One trap: for a post whose renewal no node can read, the store gave the first expiry. That would now look overdue, and an equal put would alert as `new`. It gives an expiry that says "unknown".
 
-**Cost.** None that shows. The receipt of such a put still names the old post in `replaced`.
+**Cost.** None that shows.
+
+**A wrong guess.** At first the receipt of such a put still named the old post in `replaced`, which looked harmless. Four fault tests failed on it, and rightly: the feed said `expired` of a post that a receipt called replaced. The log now answers it as a new post.
 
 **Tests.** `ExpiredPostsTest.aPostThatFindsItsIdsLastOverdueIsNewThoughNothingHasSweptThat`, `UnreadablePostsTest.soDoesOneThatComesAfterItsFirstExpiry`, and `FormerSearchesTest.aSearchThatWasOverdueWhenAPostCameIsNotAlertedThoughNothingHadSweptIt`.

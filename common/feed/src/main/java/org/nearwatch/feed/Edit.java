@@ -70,7 +70,8 @@ public record Edit(
    * position.
    *
    * @param changed whether it stored a post or a remove
-   * @param old the position of the newest post that it removed, or of the one that it kept; or 0
+   * @param old the position of the newest post that it removed, or of the one that it kept; or 0,
+   *     also for an overdue one that a put has removed as expired
    */
   public record Effect(boolean changed, long old) {}
 
@@ -151,6 +152,13 @@ public record Edit(
   /** The position of the newest post that it names, or 0. */
   public long old() {
     return removes.isEmpty() ? kept : Removal.post(removes.getLast(), 0);
+  }
+
+  /** Whether its post is new though the id had live ones, since those were overdue. */
+  public boolean followsLapsed() {
+    return post != null
+        && !removes.isEmpty()
+        && Removal.reason(removes.getLast(), 0) == Removal.Reason.EXPIRED;
   }
 
   /** Whether a record is an edit that leads. */

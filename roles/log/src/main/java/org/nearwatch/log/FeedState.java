@@ -527,7 +527,8 @@ final class FeedState {
       append(trace.key(), trace.check(), 0, 0, trace.lane(), Records.note(), 0, 1);
     }
     boolean changed = !withheld && carryOut(edit, removes);
-    long answer = RecentWrites.answer(ordinal + 1, changed, numberOfPost(edit.old()));
+    long old = changed && edit.followsLapsed() ? 0 : edit.old();
+    long answer = RecentWrites.answer(ordinal + 1, changed, numberOfPost(old));
     append(key, check, digest, (int) (answer >>> Short.SIZE), (char) answer, Records.note(), 0, 1);
     return Verdict.STORED;
   }

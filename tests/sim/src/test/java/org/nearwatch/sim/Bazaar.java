@@ -104,11 +104,16 @@ final class Bazaar {
 
   /** Stores the writes, and gives their positions. */
   List<Long> write(List<Write> writes) {
+    return outcomes(writes).stream().map(Outcome::position).toList();
+  }
+
+  /** The same, and gives their answers. */
+  List<Outcome> outcomes(List<Write> writes) {
     List<Outcome> outcomes = new ArrayList<>();
     cluster.call(gateway, node -> assertThat(node.write(writes, outcomes::addAll)).isNull());
     await("the answers", () -> !outcomes.isEmpty());
     assertThat(outcomes).allMatch(Outcome::isInFeed);
-    return outcomes.stream().map(Outcome::position).toList();
+    return outcomes;
   }
 
   long write(Write write) {

@@ -29,6 +29,7 @@ import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.delivery.ReadOutcome;
 import org.nearwatch.delivery.SharedPost;
 import org.nearwatch.delivery.Watching;
+import org.nearwatch.feed.Edit;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
 import org.nearwatch.feed.WriteProtocol;
@@ -249,8 +250,10 @@ class ExpiredPostsTest {
     bazaar.world.runFor(15_000);
     Write again = expiring(1, bazaar.world.wallMillis() + 600_000);
 
-    bazaar.write(isPut ? Write.draft(id, again.record(), null, id) : again);
+    Write write = isPut ? Write.draft(id, again.record(), null, id) : again;
+    Outcome outcome = bazaar.outcomes(List.of(write)).getFirst();
 
+    assertThat(outcome.effect()).isEqualTo(isPut ? new Edit.Effect(true, 0) : null);
     List<Listing> live = bazaar.feed.liveAt("old-1", bazaar.feed.end());
     assertThat(live).singleElement().matches(post -> !PostFacts.replaces(post.record, 0), "new");
     assertThat(Removal.reason(bazaar.feed.record(bazaar.feed.post(old).removedAt), 0))
