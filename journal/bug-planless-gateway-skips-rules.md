@@ -21,3 +21,5 @@ The posts that 0.6.0 stored so are mended by the finalize to level 4, since a st
 **Cost.** Posts get 503 until the first plan, as other writes did, and for about a second after a forced recovery.
 
 **Tests.** `WriteLevelsTest.noWriteIsTakenBeforeTheFirstPlan` and `ForcedLogTest.aGatewayThatHasDroppedItsPlanTakesNoPostUntilItHasTheNext`. Both failed without the fix.
+
+**A slip.** The new refusal at first hid the one that names the clock, which `WrongClocksTest` expects of a gateway that has just started. That one comes first again.

@@ -298,8 +298,9 @@ public final class GatewayNode implements Node {
       long takenMillis,
       BooleanSupplier isAwaited,
       Consumer<List<Outcome>> done) {
+    Problem noTime = expiries.refusal(writes, plans.plan());
     if (plans.plan().lanes().isEmpty()) {
-      return Keeping.noPlan();
+      return noTime == null ? Keeping.noPlan() : noTime;
     }
     if (!fitPlan(writes)) {
       // Whole, or some would stand before those that their sender must prepare again.
@@ -316,7 +317,6 @@ public final class GatewayNode implements Node {
     if (posts > 0 && ofPosts != null) {
       return ofPosts;
     }
-    Problem noTime = expiries.refusal(writes, plans.plan());
     if (noTime != null) {
       return noTime;
     }
