@@ -26,3 +26,5 @@ at most that half. While one of only two hosts stays fast, it needs a run of tha
 ticks it saw being made, so posts that a stale clock dated in order are then kept for less than the retention, by that clock's error.
 
 **Tests.** `OwedFeedTest.aLeadersWrongClockTrimsNothingThoughTheVoteIsTied`, slow and fast, and `whatALeaderTakesOnAStaleClockAfterAnOutageIsKept`.
+
+**Later: the steady clock waited a whole step too long.** Beside a host whose clock was 400 s slow, a storm's seed kept its feed for 21 s with a retention of 10. The steady clock had a step's grace, on top of the steps of ages and of trimming. It needs only enough to come after sound clocks, so it has 2 s at most. `AlertsTest`, seed 6, showed it.

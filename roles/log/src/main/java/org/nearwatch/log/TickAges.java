@@ -38,6 +38,9 @@ final class TickAges {
   private final long stepMillis;
   private final long oldMillis;
 
+  /** The steady clock waits so much longer, so that with sound clocks all nodes go by the dates. */
+  private final long graceMillis;
+
   /** By the position after which their ticks begin. */
   private final NavigableMap<Long, Step> steps = new TreeMap<>();
 
@@ -47,6 +50,7 @@ final class TickAges {
   TickAges(long stepMillis, long oldMillis) {
     this.stepMillis = stepMillis;
     this.oldMillis = oldMillis;
+    graceMillis = Math.min(stepMillis, 2 * Clocks.TOLERANCE_MILLIS);
   }
 
   boolean beginsStep(long wallMillis) {
@@ -88,7 +92,7 @@ final class TickAges {
       step.seenAtMillis = step.seenAtMillis == UNSEEN ? now.steadyMillis() : step.seenAtMillis;
       old =
           (step.madeIn >= newest && step.madeIn < firstKept)
-              || now.steadyMillis() - step.seenAtMillis >= oldMillis + stepMillis;
+              || now.steadyMillis() - step.seenAtMillis >= oldMillis + graceMillis;
       if (step.madeIn <= stepOf(now.latestMillis())) {
         newest = Math.max(newest, step.madeIn);
       }
