@@ -3,6 +3,7 @@ package org.nearwatch.sim;
 import static org.nearwatch.sim.Promise.NO_MATCHER_OVERFLOWS;
 
 import java.io.IOException;
+import java.util.Map;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Room;
@@ -21,6 +22,7 @@ final class Hoard {
   static final long DISK_BYTES = 2 << 20;
 
   private static final long HEAP_BYTES = (long) (HEAP_ROOM_BYTES / 0.85);
+  private static final int SLEEPER_BYTES = 48;
   private static final int LOOK_MILLIS = 100;
 
   private final Cluster cluster;
@@ -54,8 +56,7 @@ final class Hoard {
       if (cluster.scarce == Room.DISK) {
         checkDisk(matcher, cluster.machine(matcher).disk());
       } else if (cluster.machine(matcher).isRunning()) {
-        double need =
-            cluster.status(matcher).figures().getOrDefault(Room.HEAP.needFigure().label(), 0.0);
+        double need = needBytes(cluster.status(matcher).figures());
         NO_MATCHER_OVERFLOWS.require(
             need <= HEAP_BYTES,
             () ->
@@ -66,6 +67,16 @@ final class Hoard {
       writers.offer(this::subscribe);
     }
     cluster.world.after(LOOK_MILLIS, this::look);
+  }
+
+  /**
+   * What it holds, and a margin for each sleeper. The rest of the room to wake them all takes no
+   * heap, and wakes wait if it is not there.
+   */
+  private static double needBytes(Map<String, Double> figures) {
+    return figures.getOrDefault(Room.HEAP.needFigure().label(), 0.0)
+        - figures.getOrDefault("heap_waking_bytes", 0.0)
+        + SLEEPER_BYTES * figures.getOrDefault("subscriptions_asleep", 0.0);
   }
 
   /**
