@@ -16,6 +16,8 @@ import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.delivery.ReadOutcome;
+import org.nearwatch.delivery.SharedPost;
 import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimDisk;
 
@@ -167,7 +169,9 @@ class ForgottenWritesTest {
     List<String> forgottenFiles = cluster.files("m3", "bodies");
     IntStream.range(0, 200).forEach(_ -> cluster.history.post());
     List.of("r1", "r2", "m1", "m2").forEach(cluster::start);
-    for (int round = 0; round < 30; round++) {
+    // Many times what the check compares at once. What a round adds to group 1 is up to chance.
+    int many = 600;
+    for (int round = 0; round < 30 || bodiesNeededBy(1) <= many; round++) {
       IntStream.range(0, 10).forEach(_ -> cluster.history.subscribe(/* stands= */ true));
       IntStream.range(0, 100).forEach(_ -> cluster.history.post());
       rest();
@@ -175,7 +179,7 @@ class ForgottenWritesTest {
     cluster.world.runFor(1000);
     cluster.wipe("m3");
     cluster.awaitCopies();
-    assertThat(cluster.figure("m3", "bodies")).isGreaterThan(600);
+    assertThat(cluster.figure("m3", "bodies")).isGreaterThan(many);
     cluster.node("m3").kill();
     for (int i = 0; i < forgottenFiles.size(); i++) {
       byte[] file = forgotten.readAll(forgottenFiles.get(i));
@@ -193,6 +197,20 @@ class ForgottenWritesTest {
     assertThat(cluster.status("m3").troubles())
         .extracting(Trouble::harm)
         .containsExactly(Trouble.Harm.LOST);
+  }
+
+  /** One for each of its subscriptions, and one for each post that is in a result on m1. */
+  private long bodiesNeededBy(int group) {
+    List<SubscriptionKey> keys =
+        cluster.history.subscriptions().stream()
+            .filter(key -> cluster.plan().locate(key).id() == group)
+            .toList();
+    return keys.size()
+        + cluster.read("m1", keys).values().stream()
+            .flatMap(outcome -> ((ReadOutcome.Found) outcome).matches().stream())
+            .mapToLong(SharedPost::position)
+            .distinct()
+            .count();
   }
 
   /** Its checksum is of an earlier position, as 0.1.0's says nothing of any. */
