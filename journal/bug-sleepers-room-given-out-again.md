@@ -44,7 +44,7 @@ Forty million were not tried. Routers of 128 MiB now take 5,000 searches with fi
 
 **A wrong guess.** At first each matcher went by its own heap alone. In the simulation, one with room then woke 250 searches of groups whose other holders had none. So a matcher now tells its routers, and those hold back the others.
 
-**A check that no longer measured the heap.** The simulation held `heap_need_bytes` to the size of the heap. That figure now has the room to wake in it, and one seed reached 986 KB of 964 while it held 864. A matcher now reports that part, and the check takes it out and puts the flat 48 bytes back. So it bounds the same quantity as before.
+**A check that no longer measured the heap.** The simulation held `heap_need_bytes` to the size of the heap. That figure now has the room to wake in it, and one seed reached 986 KB of 964 while it held 864. A matcher now reports that part, and the check takes it out and puts the flat 48 bytes back. Both cover the same copies, those that run, so it bounds no less than before.
 
 **Left.** That does not reach other sets of routers. And in an overfilled cluster, watches on a matcher with room can still wake a group whose other holder has none, which then unloads a copy.
 

@@ -558,6 +558,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies, RebuildH
     mender.report(status);
     if (refills.hasBegun()) {
       status.figure("subscriptions_asleep", engines.stream().mapToLong(Engine::sleepers).sum());
+      status.figure("heap_waking_bytes", engines.stream().mapToLong(Engine::wakingBytes).sum());
       refills.report(status);
       wakeRoom.report(status);
       borrower.report(status);

@@ -99,7 +99,6 @@ public final class RoomMeter {
         .figure(Signal.GROUP_ROOM_LEFT_BYTES, heap.groupLeftBytes(need.heap(), largestBytes()))
         .figure(Room.HEAP.roomFigure(), heap.roomBytes())
         .figure(Room.HEAP.needFigure(), need.heap())
-        .figure("heap_waking_bytes", need.waking())
         .figure(Room.DISK.roomFigure(), diskRoomBytes())
         .figure(Room.DISK.needFigure(), need.disk())
         .figure(Signal.ROOM_LEFT_BYTES, heap.roomBytes() - need.heap());
