@@ -17,6 +17,6 @@ One trap: for a post whose renewal no node can read, the store gave the first ex
 
 **Cost.** None that shows.
 
-**A wrong guess.** At first the receipt of such a put still named the old post in `replaced`, which looked harmless. Four fault tests failed on it, and rightly: the feed said `expired` of a post that a receipt called replaced. The log now answers it as a new post.
+**A wrong guess.** At first the receipt of such a put still named the old post in `replaced`, which looked harmless. Four fault tests failed on it, and rightly: the feed said `expired` of a post that a receipt called replaced. The log now answers it as a new post. A reviewer saw that log nodes of 0.6.0 would store another answer, and so differ in an audit. So all this begins at format level 4. Until an upgrade is finalized, such a put is still an edit.
 
 **Tests.** `ExpiredPostsTest.aPostThatFindsItsIdsLastOverdueIsNewThoughNothingHasSweptThat`, `UnreadablePostsTest.soDoesOneThatComesAfterItsFirstExpiry`, and `FormerSearchesTest.aSearchThatWasOverdueWhenAPostCameIsNotAlertedThoughNothingHadSweptIt`.

@@ -27,6 +27,7 @@ that the case which first showed it was run again on real processes, once, on a 
 | [A ruined shard keeps the log's feed, or erases nothing](bug-scar-stops-erasure.md) | One of three cases is fixed. One attempt at the feed failed, and three designs are untried | yes |
 | [An expiry is told as `unsubscribed`](bug-moved-group-forgets-expiry.md) | Fixed for moves and restarts. **Not reached** for rebuilds, or after 16,384 more | for the last |
 | [Late readers, and changes from before level 4](bug-late-reader-later-search.md) | Impossible for what 0.6.0 did not keep. **Not tried** for the time between the restart and the finalize | no |
+| [A put after an outage, before level 4](bug-overdue-after-outage.md) | Log nodes of 0.6.0 would answer it otherwise | no |
 | An ended search that no node can read gives late readers 410 | Not reached | no |
 | A false `new`, if a 0.6.0 store node answers for an unreadable renewal | From reading. To wait for level 4 would keep the likelier missed alert instead | no |
 | [A stale clock's posts are trimmed early](bug-slow-clock-trims-alert-feed.md) | What the fix left | yes |

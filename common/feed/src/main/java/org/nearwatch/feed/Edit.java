@@ -57,6 +57,9 @@ public record Edit(
   /** The format level from which there are renewals and reposts. */
   public static final int LEVEL = 2;
 
+  /** The format level from which an edit may {@link #followsLapsed follow overdue posts}. */
+  public static final int LAPSE_LEVEL = 4;
+
   private static final long SEARCH = 0x7365617263685f5fL;
 
   /** A position that no feed reaches. */

@@ -236,7 +236,7 @@ final class Editor {
         return false;
       }
     }
-    return !live.isEmpty() && plan.get().level() >= Records.SEARCH_LEVEL;
+    return !live.isEmpty() && plan.get().level() >= Edit.LAPSE_LEVEL;
   }
 
   /** Ends the live posts, even an equal one. */

@@ -38,7 +38,7 @@ final class TickAges {
   private final long stepMillis;
   private final long oldMillis;
 
-  /** The steady clock waits so much longer, so that with sound clocks all nodes go by the dates. */
+  /** The steady clock waits so much longer, so that sound dates normally decide first. */
   private final long graceMillis;
 
   /** By the position after which their ticks begin. */
