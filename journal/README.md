@@ -815,6 +815,7 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-erasure-falsely-late](bug-erasure-falsely-late.md): A sound cluster said that it could not erase.
 - [bug-first-search-stays](bug-first-search-stays.md): The store keeps a changed subscription's first search until the subscription ends.
 - [bug-overdue-after-outage](bug-overdue-after-outage.md): Just after an outage, a relisting alerted nobody, and an expired search was alerted.
+- [bug-stale-clocks-hold-results](bug-stale-clocks-hold-results.md): After two clocks went back, matchers held results for a sweep that was not coming.
 - [bug-slow-clock-trims-alert-feed](bug-slow-clock-trims-alert-feed.md): One slow clock, with a host down, made the log drop all its feed for alerts.
 
 ### Access

@@ -182,6 +182,31 @@ class ExpiredPostsTest {
     assertThat(watch.progress()).isGreaterThanOrEqualTo(end);
   }
 
+  /** The first wait makes the pause between rosters long. Two slow clocks then stop the sweeps. */
+  @Test
+  void norDoClocksThatGoBackAfterAnEarlierWaitHasEnded() {
+    Subscription search = bazaar.subscribe(/* existing= */ false);
+    bazaar.write(Bazaar.lamp(0));
+    bazaar.write(expiring(1, bazaar.world.wallMillis() + 2000));
+    CheckedStream watch = watch(search);
+    stopSweeps();
+    bazaar.world.runFor(6000);
+    long first = bazaar.write(Bazaar.withdrawal(0));
+    bazaar.world.runFor(9000);
+    assertThat(watch.progress()).isLessThan(first);
+    resumeSweeps();
+    bazaar.await("progress", () -> watch.progress() >= first);
+    bazaar.write(Bazaar.lamp(1));
+    bazaar.write(expiring(150_000, bazaar.world.wallMillis() + 2000));
+
+    cluster.all(Role.PLANNER).forEach(node -> cluster.machine(node).jumpWallClock(-3_600_000));
+    bazaar.world.runFor(5000);
+    long end = bazaar.write(Bazaar.withdrawal(1));
+    bazaar.world.runFor(Recovery.FRESH_MILLIS);
+
+    assertThat(watch.progress()).isGreaterThanOrEqualTo(end);
+  }
+
   @Test
   void aRestartHoldsBackNoMatchThatMovedUpInTime() {
     assertRestartHoldsBackNothing(ExpiredPostsTest::expiring, _ -> {});
@@ -362,6 +387,14 @@ class ExpiredPostsTest {
     bazaar.write(Bazaar.lamp(1000));
     bazaar.world.runFor(10_000);
     return search;
+  }
+
+  private void resumeSweeps() {
+    for (String service : List.of("feed-write", "feed-detour")) {
+      bazaar.world.network().tap(service, () -> (_, _, message) -> message);
+    }
+    cluster.all(Role.STORE).forEach(node -> cluster.machine(node).kill());
+    bazaar.heal();
   }
 
   private void restartMatchers() {

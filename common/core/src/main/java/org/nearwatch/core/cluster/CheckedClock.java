@@ -1,6 +1,7 @@
 package org.nearwatch.core.cluster;
 
 import org.nearwatch.core.io.Env;
+import org.nearwatch.core.record.PostFacts;
 
 /**
  * The clock of a node that follows no roster. It fetches one only when the time of day is about to
@@ -17,11 +18,20 @@ public final class CheckedClock {
   /** A roster is large, and many nodes may want one at once. So each pause is four times longer. */
   private static final long LONGEST_PAUSE_MILLIS = 30_000;
 
+  /**
+   * If sweeps stop, no post is overdue for this long. So a suspicion after such a rest is a new
+   * one, and its cause may be that clocks have changed since the last answer.
+   */
+  private static final long REST_MILLIS = PostFacts.OVERDUE_MILLIS;
+
   private final Env env;
   private final ClusterSpec cluster;
   private final TimeOfDay hosts;
   private long checkAtMillis = Long.MIN_VALUE / 2;
   private long pauseMillis;
+
+  /** When it last said that a time had passed. */
+  private long agreedAtMillis = Long.MIN_VALUE / 2;
 
   /** The feed's time of day at the steady clock's zero, by its newest tick. */
   private long feedOrigin = Clocks.LONG_AGO;
@@ -47,14 +57,20 @@ public final class CheckedClock {
     if (millis() < millis) {
       return false;
     }
-    if (env.loop().nowMillis() >= checkAtMillis) {
-      check();
+    long now = env.loop().nowMillis();
+    boolean agrees = !hosts.isKnown() || hosts.presumedMillis() >= millis;
+    if (now >= checkAtMillis) {
+      check(/* isAfresh= */ now - checkAtMillis >= LONGEST_PAUSE_MILLIS);
+    } else if (agrees && now - agreedAtMillis >= REST_MILLIS && checkAtMillis != Long.MAX_VALUE) {
+      check(/* isAfresh= */ true);
     }
-    return !hosts.isKnown() || hosts.presumedMillis() >= millis;
+    if (agrees) {
+      agreedAtMillis = now;
+    }
+    return agrees;
   }
 
-  private void check() {
-    boolean isAfresh = env.loop().nowMillis() - checkAtMillis >= LONGEST_PAUSE_MILLIS;
+  private void check(boolean isAfresh) {
     pauseMillis = isAfresh ? FIRST_PAUSE_MILLIS : Math.min(4 * pauseMillis, LONGEST_PAUSE_MILLIS);
     checkAtMillis = Long.MAX_VALUE;
     var rosters = new RosterClient(env, cluster);
