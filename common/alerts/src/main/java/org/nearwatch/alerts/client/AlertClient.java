@@ -21,7 +21,7 @@ public final class AlertClient {
     static final Outlook IDLE = new Outlook(Long.MAX_VALUE, -1);
   }
 
-  /** A stream's {@link Backlog}, and the frames that are parsed and rendered. */
+  /** A stream's {@link UnparsedFrames}, and the frames that are parsed and rendered. */
   private static final int STREAM_BYTES = 2 * AlertStream.WINDOW_BYTES;
 
   private static final int HEAP_PART = 8;

@@ -49,7 +49,7 @@ public final class AlertStream {
   private final Loop.Timer timer;
   private final long openedAtMillis;
 
-  private final Backlog backlog = new Backlog();
+  private final UnparsedFrames backlog = new UnparsedFrames();
 
   private @Nullable HoleProbe probe;
   private long known;

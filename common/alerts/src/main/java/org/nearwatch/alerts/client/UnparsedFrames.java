@@ -8,7 +8,7 @@ import java.util.function.Consumer;
  * What one stream has for its reader, in order. Frames take several times their bytes once they are
  * parsed, so they wait here as they came, and only a few are with the reader at a time.
  */
-final class Backlog {
+final class UnparsedFrames {
   /** The stream's window, and a frame or so beyond it for each of a few shards. */
   static final int MOST_BYTES = AlertStream.WINDOW_BYTES / 2 * 3;
 
