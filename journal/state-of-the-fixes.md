@@ -41,7 +41,7 @@ that the case which first showed it was run again on real processes, once, on a 
 
 ## Crashes and stalls
 
-**Fixed:** [changed searches that ended matchers](bug-changed-search-stops-matchers.md), [founded ones that did](bug-founded-search-stops-matchers.md), [a refused backup](bug-new-store-refuses-backup.md), [a bad sector](bug-bad-sector-stops-single.md),
+**Fixed:** [results held after clocks went back](bug-stale-clocks-hold-results.md) (by the simulation alone), [changed searches that ended matchers](bug-changed-search-stops-matchers.md), [founded ones that did](bug-founded-search-stops-matchers.md), [a refused backup](bug-new-store-refuses-backup.md), [a bad sector](bug-bad-sector-stops-single.md),
 [dropping keys](bug-single-cannot-drop-keys.md), [a cluster's backup in a single server](bug-cluster-backup-outgrows-single.md), [its starts](bug-single-server-starts.md), [sleepers' room](bug-sleepers-room-given-out-again.md) (three of its six cases were not rerun),
 [large watches](bug-watch-of-large-sleepers.md) and [reads](bug-sleeper-reads-kill-nodes.md), [alerts' heaps](bug-alerts-overfill-heaps.md), [their feed on a short disk](bug-alert-feed-starves-store.md), [a smaller log disk](bug-smaller-log-disk-never-rejoins.md),
 [open files](bug-small-retention-exhausts-files.md), [a chased trimming](bug-alert-reader-chases-short-disk.md), [a hole](bug-alert-reader-waits-at-hole.md), [large searches](bug-large-searches-close-cluster.md), [a tight store](bug-tight-store-never-mends.md),
@@ -83,6 +83,8 @@ None was measured on this release, so these are the figures of 0.6.0.
 - **Three promises moved.** A pause no longer drops unsent alerts, since none may be missed. A late reader can get 410 once a day's changed searches outgrow the heap. After a fast clock and restarts, old feed can be erased up to half of `erase_seconds` later, which no test shows.
 - **The last fixes were only read by a tester**, and not run by one: sleepers' room, the store's erasure and questions, the second half of the alerts' heaps, the second copies, and the Kafka sink.
 - `WakeTest.theFirstResultDoesNotWaitForTheWake` and `FillFloodTest.aSlowMomentOfTheStoreLeavesNoQueueAtTheDoor` failed on one commit and passed on a later one, with no change meant for them. They hang on their one seed's timing, and the second shows a door that can stay shut for half a second. `RoutesTest` has such a case too.
+- The seeded storms are easily shifted: three seeds failed after the last changes. Two were faults of the system that no seed had reached, so more seeds would find more. One is in [results held for a sweep](bug-stale-clocks-hold-results.md), and one in [the trimming of the feed](bug-slow-clock-trims-alert-feed.md).
+- A put that follows an overdue post is charged to its writer without the remove.
 - `Recalls.dateIfUnseen` and `Recalls.ask` are outside any budget of bytes. The store's queues were audited only for alerts and questions.
 - Hiding short tokens lets a 404 tell whether its path held one, so guessing one is up to 50 times as fast.
 - A cluster that 0.6.0 restored with half a changed search keeps that half. An old search without a language keeps its old spellings, so its `d'une` still finds "dune".
