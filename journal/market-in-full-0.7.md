@@ -1,0 +1,8 @@
+# `market` in full, on 0.7.0
+
+## The question of the first run
+
+**Do 40 million searches still fit, now that a sleeper counts as it would awake, and which code takes the time in a mass wake and in the surge?** The fixes of 0.7.0 changed what matchers and routers admit, and
+none of them was timed. One machine holds a tenth of the data, keeps all of it in the page cache and has no network, so it shows neither the room nor the cost of a cold question.
+
+The cluster is the smallest that holds the data: 12 store nodes of 4 cores, 18 matchers of 3, 6 gateways of 3, 4 routers of 2, 3 log nodes of 3, and 6 load machines of 4.
