@@ -42,7 +42,16 @@ final class Batch {
     this.writes = writes;
     this.done = done;
     outcomes = new ArrayList<>(writes.size());
-    bytes = writes.stream().mapToLong(Batch::bytesOf).sum();
+    bytes = bytesOf(writes);
+  }
+
+  static long bytesOf(List<Write> writes) {
+    return writes.stream().mapToLong(Batch::bytesOf).sum();
+  }
+
+  /** Whether it is a barrier or a plan record, which must get through any overload. */
+  boolean needsNoCredit() {
+    return writes.isEmpty() || RecordKind.PLAN.isAt(writes.getFirst().record(), 0);
   }
 
   static int bytesOf(Write write) {

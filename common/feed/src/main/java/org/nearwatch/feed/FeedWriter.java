@@ -26,6 +26,9 @@ import org.nearwatch.feed.WriteProtocol.Reply;
 /**
  * Appends to the feed. It finds the leader, and resends until it has an answer or {@link
  * #GIVE_UP_MILLIS} pass. Each callback runs once, later, on the loop to which this is confined.
+ *
+ * <p>It leaves no more unanswered than the leader has granted. Whoever has more to write should
+ * keep it while there is no {@link #credit}, since it can then still be refused or reordered.
  */
 public final class FeedWriter {
   /*
@@ -44,9 +47,6 @@ public final class FeedWriter {
 
   /** Several seconds of one gateway's share of the full load, so a failover refuses nothing. */
   private static final long MAX_QUEUED_BYTES = 32 << 20;
-
-  /** Half of what the leader may have proposed. The rest waits here, where it can be refused. */
-  private static final long MAX_SENT_BYTES = 4 << 20;
 
   /**
    * A request that has waited so long for its turn at the leader is not sent, and from half of this
@@ -70,6 +70,7 @@ public final class FeedWriter {
 
   private final Loop loop;
   private final FormatLevel level;
+  private final Priority priority;
   private final List<LogLine> lines = new ArrayList<>();
   private final Loop.Timer sweeper;
   private final SequencedMap<Long, Request> unsent = new LinkedHashMap<>();
@@ -81,6 +82,7 @@ public final class FeedWriter {
   private final Map<Link, History> told = new HashMap<>();
   private final long ownKeyCheck;
   private Consumer<History> historyListener = _ -> {};
+  private Runnable creditListener = () -> {};
   private List<Consumer<Batch>> barriers = new ArrayList<>();
   private Loop.Timer barrierTimer = () -> {};
   private @Nullable Link leader;
@@ -97,10 +99,21 @@ public final class FeedWriter {
   private long nextWrite;
   private Closed closed = new Closed(List.of(), Status.UNSERVED, "");
   private long queuedBytes;
+  private long grant = WriteProtocol.LEAST_CREDIT_BYTES;
+
+  /** Of the requests that have no answer, whether sent or not. */
+  private long openBytes;
+
   private long sentBytes;
   private long position;
 
+  /** A writer of {@link Priority#NEW} work. */
   public FeedWriter(Env env, List<Address> logs) {
+    this(env, logs, Priority.NEW);
+  }
+
+  public FeedWriter(Env env, List<Address> logs, Priority priority) {
+    this.priority = priority;
     loop = env.loop();
     level = env.level();
     lastBarrierMillis = loop.nowMillis() - BARRIER_MILLIS;
@@ -201,6 +214,29 @@ public final class FeedWriter {
         batch -> done.accept(Math.min(batch.floor, batch.end)));
   }
 
+  /**
+   * How many more bytes the leader would take now. While that is above 0, an append of any size
+   * leaves at once. Otherwise it waits here for its turn. Barriers and plan records need none.
+   */
+  public long credit() {
+    return grant - openBytes;
+  }
+
+  /** The {@link #credit} with nothing unanswered. It follows what the log lately took from here. */
+  public long grant() {
+    return grant;
+  }
+
+  /** The listener runs after the callbacks of answers, whenever they leave some {@link #credit}. */
+  public void onCredit(Runnable listener) {
+    creditListener = listener;
+  }
+
+  /** What these writes take of the {@link #credit}. */
+  public static long bytesOf(List<Write> writes) {
+    return Batch.bytesOf(writes);
+  }
+
   /** Whether {@link #append} would refuse. */
   public boolean isFull() {
     return queuedBytes >= MAX_QUEUED_BYTES
@@ -211,7 +247,7 @@ public final class FeedWriter {
   /** Without a leader nothing competes, and a request may as well wait for one to the end. */
   private boolean isCrowdedOut(Request request, long waitMillis) {
     return leader != null
-        && (leaderBusy || sentBytes >= MAX_SENT_BYTES)
+        && (leaderBusy || sentBytes >= grant)
         && unsent.containsKey(request.id)
         && loop.nowMillis() >= request.deadlineMillis - GIVE_UP_MILLIS + waitMillis;
   }
@@ -305,7 +341,11 @@ public final class FeedWriter {
     }
     request.levelAt = message.size();
     message.u8(4).varint(Write.lowestLevel(batch.writes.subList(from, to)));
-    if (leader != null && request.isBarrier()) {
+    if (priority == Priority.OWED || batch.needsNoCredit()) {
+      message.u8(5);
+    }
+    openBytes += message.size();
+    if (leader != null && batch.needsNoCredit() && !mayBeAbandoned(request)) {
       send(request, leader);
     } else {
       unsent.put(id, request);
@@ -315,7 +355,7 @@ public final class FeedWriter {
 
   private void pump() {
     var waiting = unsent.values().iterator();
-    while (leader != null && !leaderBusy && sentBytes < MAX_SENT_BYTES && waiting.hasNext()) {
+    while (leader != null && !leaderBusy && sentBytes < grant && waiting.hasNext()) {
       Request request = waiting.next();
       if (!mayBeAbandoned(request)) {
         send(request, leader);
@@ -341,6 +381,12 @@ public final class FeedWriter {
     leaderTerm = term;
     leaderHeardAtMillis = loop.nowMillis();
     leaderBusy = false;
+    if (link != null) {
+      grant =
+          WriteProtocol.grantsCredit(link.version())
+              ? WriteProtocol.LEAST_CREDIT_BYTES
+              : WriteProtocol.MOST_CREDIT_BYTES;
+    }
     arrivals.restart();
     sent.putAll(unsent);
     unsent.clear();
@@ -354,10 +400,18 @@ public final class FeedWriter {
   private @Nullable Request take(long id) {
     Request request = sent.remove(id);
     if (request == null) {
-      return unsent.remove(id);
+      request = unsent.remove(id);
+    } else {
+      sentBytes -= request.message.size();
     }
-    sentBytes -= request.message.size();
+    openBytes -= request == null ? 0 : request.message.size();
     return request;
+  }
+
+  private void offerCredit() {
+    if (credit() > 0) {
+      creditListener.run();
+    }
   }
 
   private void sweep() {
@@ -367,16 +421,21 @@ public final class FeedWriter {
     lines.forEach(line -> line.watch(now, lines));
     List<Request> all = new ArrayList<>(sent.values());
     all.addAll(unsent.values());
+    boolean hasGivenUp = false;
     for (Request request : all) {
       if ((now >= request.deadlineMillis
               || isCrowdedOut(request, MOST_WAIT_MILLIS)
               || mayBeAbandoned(request))
           && take(request.id) != null) {
         fail(request.batch, Status.UNKNOWN);
+        hasGivenUp = true;
       }
     }
     leaderBusy = false;
     pump();
+    if (hasGivenUp) {
+      offerCredit();
+    }
   }
 
   private void hearAnswers(Link link, WireReader in) {
@@ -467,7 +526,9 @@ public final class FeedWriter {
       if (link.equals(leader)) {
         leaderHeardAtMillis = loop.nowMillis();
       }
-      switch (in.oneOf(REPLIES)) {
+      long creditBefore = credit();
+      Reply reply = in.oneOf(REPLIES);
+      switch (reply) {
         case ALIVE -> {
           if (link.equals(leader) && arrivals.hasStalled(in.i64(), loop.nowMillis())) {
             lines.forEach(line -> line.replace(link));
@@ -488,11 +549,13 @@ public final class FeedWriter {
         }
         case NOT_LEADING -> lost(link);
         case HISTORY -> told.put(link, new History(Runs.read(in), in.list(Losses.Gap::read), 0));
+        case CREDIT -> grant = link.equals(leader) ? in.varlong() : grant;
         case DONE -> hearAnswers(link, in);
         case BUSY -> {
           Request request = take(in.varlong());
           if (request != null) {
             unsent.put(request.id, request);
+            openBytes += request.message.size();
             leaderBusy = true;
           }
         }
@@ -508,6 +571,10 @@ public final class FeedWriter {
         }
       }
       pump();
+      // A callback may have closed this writer.
+      if (link.isOpen() && (reply == Reply.DONE || credit() > creditBefore)) {
+        offerCredit();
+      }
     }
 
     @Override

@@ -10,7 +10,8 @@ import org.nearwatch.core.wire.Format;
  *                  byte of 1, if the subscribes that are not retries are to be refused, or
  *                  a byte of 2 and some groups, if those that fall into one are to be rejected;
  *                  then a byte of 3 and some {@link WriteFence.Span}s, if any write has a fence;
- *                  from version 9, a byte of 4 and the {@link Write#level} of the writes
+ *                  from version 9, a byte of 4 and the {@link Write#level} of the writes, and then a
+ *                  byte of 5 if they are {@link Priority#OWED}
  *   LEADING        term, the feed's end, the retry window, the last position whose retry key is
  *                  forgotten: send here, and again what has no answer
  *   NOT_LEADING
@@ -20,6 +21,7 @@ import org.nearwatch.core.wire.Format;
  *   DISK_FULL      id, the cause in words
  *   ALIVE          four times a second: the id of the link's last request, or -1
  *   HISTORY        before a DONE, if the link has not had them: the {@link Runs}, the plan's gaps
+ *   CREDIT         from version 9, before a DONE: how many bytes the writer may leave unanswered
  * </pre>
  *
  * <p>A request with no writes is a barrier, and is answered with its {@link FeedWriter#floor}.
@@ -38,6 +40,12 @@ public final class WriteProtocol {
   /** Often enough that a writer gives up a dead link well before its writes time out. */
   public static final long ALIVE_MILLIS = 250;
 
+  /** What a new link may leave unanswered, and any link however slow the log is. */
+  public static final int LEAST_CREDIT_BYTES = 256 << 10;
+
+  /** Half of the most that the leader proposes. A leader that grants no credit allows this much. */
+  public static final int MOST_CREDIT_BYTES = 4 << 20;
+
   /** A writer closes a request once it is this long. */
   static final int REQUEST_BYTES = 512 << 10;
 
@@ -51,7 +59,8 @@ public final class WriteProtocol {
     BUSY,
     DISK_FULL,
     ALIVE,
-    HISTORY
+    HISTORY,
+    CREDIT
   }
 
   public enum Verdict {
@@ -87,5 +96,10 @@ public final class WriteProtocol {
   /** Whether every request on a link of this version names its level. */
   public static boolean namesLevels(int version) {
     return version >= SERVICE.at(NAMING_LEVEL).version();
+  }
+
+  /** Whether the leader grants credit on a link of this version. */
+  public static boolean grantsCredit(int version) {
+    return namesLevels(version);
   }
 }

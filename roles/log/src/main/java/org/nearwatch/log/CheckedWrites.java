@@ -9,6 +9,7 @@ import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.Edit;
 import org.nearwatch.feed.Fingerprint;
+import org.nearwatch.feed.Priority;
 import org.nearwatch.feed.Write;
 import org.nearwatch.feed.WriteFence;
 import org.nearwatch.feed.WriteProtocol;
@@ -30,6 +31,7 @@ final class CheckedWrites {
   private boolean adds;
   private boolean ends;
   private int neededLevel;
+  private Priority priority = Priority.NEW;
 
   /**
    * Reads a request from past its id.
@@ -55,6 +57,10 @@ final class CheckedWrites {
 
   boolean isEmpty() {
     return count == 0;
+  }
+
+  Priority priority() {
+    return isEmpty() ? Priority.OWED : priority;
   }
 
   /** No entry below this format level may hold them. */
@@ -116,6 +122,8 @@ final class CheckedWrites {
       } else if (part == 4 && last < 4) {
         preparedFor = in.varint();
         neededLevel = Math.max(neededLevel, preparedFor);
+      } else if (part == 5 && last < 5) {
+        priority = Priority.OWED;
       } else {
         throw new MalformedException("a request goes on past its last write");
       }

@@ -272,6 +272,10 @@ final class EntryBatcher {
     WireWriter message = new WireWriter().u8(reply.ordinal()).varint(term);
     message.varint(feedEnd.getAsLong()).varint(rules.retryWindow());
     link.send(message.varint(forgotten.getAsLong()));
+    if (WriteProtocol.grantsCredit(link.version())) {
+      link.send(
+          new WireWriter().u8(Reply.CREDIT.ordinal()).varint(WriteProtocol.MOST_CREDIT_BYTES));
+    }
   }
 
   private boolean hasRoom() {
