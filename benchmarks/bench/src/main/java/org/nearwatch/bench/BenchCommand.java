@@ -139,8 +139,10 @@ public final class BenchCommand implements Callable<Integer> {
     Report report =
         ShareRun.perform(
             new ShareRun.Request(
-                new TargetGateways(gateways, credentials.token, credentials.authority, run.faults),
-                new TargetGateways(gateways, floodToken, credentials.authority, run.faults),
+                new TargetGateways(
+                    gateways, credentials.token, credentials.authority, run.expectsFaults()),
+                new TargetGateways(
+                    gateways, floodToken, credentials.authority, run.expectsFaults()),
                 tidewell,
                 run,
                 part,

@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.bench.check.Progress;
 import org.nearwatch.bench.figures.FigureFiles;
 import org.nearwatch.bench.figures.Printout;
 import org.nearwatch.bench.figures.RunFigures;
@@ -17,6 +19,8 @@ final class Output {
   static final int GATE_PASSED = 0;
   static final int GATE_FAILED = 1;
   static final int NO_VERDICT = 2;
+
+  private static final Duration PROGRESS_GAP = Duration.ofSeconds(10);
 
   @Option(
       names = "--out",
@@ -42,7 +46,8 @@ final class Output {
   int conclude(List<Report> reports, PrintWriter out) throws IOException {
     out.println("checking against brute force");
     out.flush();
-    RunFigures figures = RunFigures.of(reports);
+    var progress = new Progress(line -> out.printf("%s%n", line).flush(), PROGRESS_GAP);
+    RunFigures figures = RunFigures.of(reports, progress);
     new Printout(out).print(figures, json);
     if (directory != null) {
       FigureFiles.write(figures, directory);

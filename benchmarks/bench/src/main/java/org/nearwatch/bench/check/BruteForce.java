@@ -34,20 +34,27 @@ final class BruteForce {
 
   /** Fills in the histories. */
   static void replay(
-      Tidewell tidewell, AckLedger ledger, Departures departures, List<TrueHistory> truths) {
+      Tidewell tidewell,
+      AckLedger ledger,
+      Departures departures,
+      List<TrueHistory> truths,
+      Progress progress) {
     var keywords = new KeywordTree();
     int[][] wanted =
         truths.stream()
             .map(t -> Arrays.stream(t.subscription.phrases()).mapToInt(keywords::add).toArray())
             .toArray(int[][]::new);
+    List<List<Stored>> chunks = chunks(ledger);
+    progress.begin("measuring chunks of posts", chunks.size());
     for (List<List<Stored>> round :
-        chunks(ledger).stream().gather(Gatherers.windowFixed(CHUNKS_AT_ONCE)).toList()) {
+        chunks.stream().gather(Gatherers.windowFixed(CHUNKS_AT_ONCE)).toList()) {
       List<Chunk> made =
           round.parallelStream().map(runs -> new Chunk(tidewell, runs, keywords)).toList();
       for (Chunk chunk : made) {
         IntStream.range(0, truths.size())
             .parallel()
             .forEach(i -> chunk.offerTo(truths.get(i), wanted[i], departures));
+        progress.advance(1);
       }
     }
     truths.parallelStream().forEach(TrueHistory::replay);

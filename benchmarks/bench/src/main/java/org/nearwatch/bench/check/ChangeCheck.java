@@ -76,7 +76,7 @@ public final class ChangeCheck {
         parts.stream().mapToDouble(Following.Part::changes).sum() / run.measure,
         parts.stream().mapToDouble(Following.Part::bytes).sum() / run.measure,
         check.checked.sum(),
-        check.waits.summary(run.settle, run.seconds()),
+        check.waits.summary(run.settle, run.measuredUntil()),
         parts.stream().mapToInt(Following.Part::catchUpMillis).max().orElse(0));
   }
 

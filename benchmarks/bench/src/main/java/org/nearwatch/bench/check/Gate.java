@@ -48,7 +48,8 @@ public final class Gate {
   private Gate() {}
 
   /** Checks the reports of all shares of a run, share 0 first, on all cores. */
-  public static Verdict judge(List<Report> reports) {
+  public static Verdict judge(List<Report> reports, Progress progress) {
+    progress.begin("ordering the acknowledgements", reports.size());
     var tidewell = new Tidewell(reports.getFirst().workload());
     var ledger =
         new AckLedger(
@@ -59,6 +60,7 @@ public final class Gate {
             .flatMap(stream -> StreamView.allOf(stream).stream())
             .toList();
     var departures = new Departures(tidewell, ledger, reports, allWatches);
+    progress.begin("checking the feed", reports.size());
     var violations = new Violations();
     var feedCheck = new AckCheck(tidewell, ledger, departures, violations);
     long unclaimed = feedCheck.checkPositions();
@@ -66,6 +68,7 @@ public final class Gate {
       violations.addAll(report.violations());
       report.feed().forEach(feedCheck::check);
       checkRefusals(report, violations);
+      progress.advance(1);
     }
 
     long loadedAt = reports.stream().mapToLong(Gate::loadedAt).min().orElseThrow();
@@ -74,20 +77,26 @@ public final class Gate {
             .flatMap(r -> r.checked().stream())
             .map(c -> new TrueHistory(c, tidewell.subscription(c.number()), loadedAt))
             .toList();
-    BruteForce.replay(tidewell, ledger, departures, truths);
+    BruteForce.replay(tidewell, ledger, departures, truths, progress);
     Map<Long, List<StreamView>> watches =
         allWatches.stream().collect(groupingBy(watch -> watch.view().number()));
     var resultCheck = new ResultCheck(tidewell, ledger, departures, violations);
     var freshness = new ChangeWaits(reports.getFirst(), tidewell, violations);
+    progress.begin("comparing results", truths.size());
     truths.parallelStream()
         .forEach(
             truth -> {
               List<StreamView> own = watches.getOrDefault(truth.checked.number(), List.of());
               resultCheck.check(truth, own);
               freshness.measure(truth, own);
+              progress.advance(1);
             });
     var expiries = new ExpiryCheck(ledger, departures, reports);
-    truths.forEach(t -> expiries.add(t, watches.getOrDefault(t.checked.number(), List.of())));
+    progress.begin("checking expiries", truths.size());
+    for (TrueHistory truth : truths) {
+      expiries.add(truth, watches.getOrDefault(truth.checked.number(), List.of()));
+      progress.advance(1);
+    }
     expiries.judge(violations);
 
     List<Shown> events = allWatches.stream().flatMap(w -> w.view().events().stream()).toList();
@@ -162,6 +171,7 @@ public final class Gate {
   private static boolean isExcused(Refusal refusal, Report report) {
     // Giving up on silence is the client's choice, and shows in the waits instead.
     if (report.run().faults
+        || report.isAmongLaterFaults(refusal)
         || refusal.reason().equals("silent")
         || refusal.call().equals("flood")
         || refusal.call().equals("slow watch")) {

@@ -80,6 +80,7 @@ public record ClusterFigures(
   /** Computes them from share 0's samples; {@code posts} has a sample for each post, by second. */
   static ClusterFigures of(Report report, Latencies posts) {
     int from = report.run().settle;
+    int to = report.run().measuredUntil();
     List<ClusterSample> detailed =
         report.cluster().stream().filter(s -> !s.nodes().isEmpty()).toList();
     var windows = new ArrayList<Window>();
@@ -89,9 +90,11 @@ public record ClusterFigures(
           .forEach(end -> windows.add(window(start, end, posts, report.run().copies)));
     }
     List<Window> measured =
-        windows.stream().filter(w -> w.second() - WINDOW_SECONDS >= from).toList();
+        windows.stream()
+            .filter(w -> w.second() - WINDOW_SECONDS >= from && w.second() <= to)
+            .toList();
     List<ClusterSample> samples =
-        report.cluster().stream().filter(s -> s.second() >= from).toList();
+        report.cluster().stream().filter(s -> s.second() >= from && s.second() <= to).toList();
     return new ClusterFigures(
         detailed.stream().mapToInt(s -> matchersOf(s.nodes()).size()).max().orElse(0),
         samples.stream().mapToLong(ClusterSample::moves).max().orElse(0)

@@ -14,6 +14,7 @@ import org.nearwatch.bench.check.ChangeCheck;
 import org.nearwatch.bench.check.ChangeWaits;
 import org.nearwatch.bench.check.ChangeWaits.Kind;
 import org.nearwatch.bench.check.Gate;
+import org.nearwatch.bench.check.Progress;
 import org.nearwatch.bench.report.Latencies;
 import org.nearwatch.bench.report.Latencies.Summary;
 import org.nearwatch.bench.report.Report;
@@ -109,20 +110,21 @@ public record RunFigures(
         .orElseThrow();
   }
 
-  /** Returns how many calls were refused or lost after loading. */
+  /** Returns how many calls were refused or lost after loading, and before any later faults. */
   private static long refusedInRun(Report report) {
     return report.refusals().stream()
         .filter(refusal -> refusal.second() * 1000L >= report.times().runMillis())
+        .filter(refusal -> !report.isAmongLaterFaults(refusal))
         .mapToLong(Report.Refusal::count)
         .sum();
   }
 
   /** Checks the reports of all shares, share 0 first, and computes the figures. */
-  public static RunFigures of(List<Report> reports) {
-    Gate.Verdict verdict = Gate.judge(reports);
+  public static RunFigures of(List<Report> reports, Progress progress) {
+    Gate.Verdict verdict = Gate.judge(reports, progress);
     Report first = reports.getFirst();
     int from = first.run().settle;
-    int to = first.run().seconds();
+    int to = first.run().measuredUntil();
     int runMillis = first.times().runMillis();
     List<Stored> stored =
         reports.stream()
@@ -196,7 +198,7 @@ public record RunFigures(
             greatest(reports, r -> r.effort().peakMegabytesPerSecond()),
             joined(reports, r -> r.effort().loopLag()).summary(from, to)),
         reports.stream().flatMap(report -> warningsOf(report).stream()).toList(),
-        IntStream.range(0, to)
+        IntStream.range(0, first.run().seconds())
             .mapToObj(
                 s -> new Second(s, acks.summary(s, s + 1), byKind(verdict.freshness(), s, s + 1)))
             .toList());
@@ -205,7 +207,8 @@ public record RunFigures(
   /** Returns the signs that one share's own machine was the bottleneck. */
   public static List<String> warningsOf(Report report) {
     var warnings = new ArrayList<String>();
-    Summary lag = report.effort().loopLag().summary(report.run().settle, report.run().seconds());
+    Summary lag =
+        report.effort().loopLag().summary(report.run().settle, report.run().measuredUntil());
     if (lag.p99() > LATE_P99_MILLIS || lag.worstFiveSecondsP99() > LATE_WORST_MILLIS) {
       warnings.add(
           "share %d ran late (p99 %d ms, %d ms in its worst 5 s), and the waits include that; give it more cores or use more shares"

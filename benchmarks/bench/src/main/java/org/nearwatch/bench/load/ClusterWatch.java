@@ -56,7 +56,7 @@ final class ClusterWatch {
       worstProblem = status.path("problems").path(0).asText("no answer");
       boolean detailed =
           (second - context.options().settle) % SECONDS_BETWEEN_NODE_SAMPLES == 0
-              || second == context.options().seconds();
+              || second == context.options().measuredUntil();
       samples.add(
           new ClusterSample(
               second,

@@ -79,7 +79,7 @@ final class Follower {
     RunOptions options = context.options();
     at(runMillis, this::connect);
     at(runMillis + 1000 * options.settle, () -> measuring = true);
-    at(runMillis + 1000 * options.seconds(), () -> measuring = false);
+    at(runMillis + 1000 * options.measuredUntil(), () -> measuring = false);
     if (options.awaySeconds > 0) {
       at(runMillis + 1000 * options.settle, this::disconnect);
       at(runMillis + 1000 * (options.settle + options.awaySeconds), this::comeBack);

@@ -257,8 +257,9 @@ public final class ShareRun {
     Duration ample = Duration.ofSeconds(options.seconds()).plus(DRAIN_PATIENCE);
     await("settling", ample, () -> clock.millis() >= runMillis + 1000 * options.settle);
     gauges.beginMeasuring();
-    await("measuring", ample, () -> onDriver(traffic::isOver));
+    await("measuring", ample, () -> clock.millis() >= runMillis + 1000 * options.measuredUntil());
     gauges.endMeasuring();
+    await("going on", ample, () -> onDriver(traffic::isOver));
     for (Thread sampler : samplers) {
       sampler.join();
     }
@@ -301,7 +302,7 @@ public final class ShareRun {
     if (await("draining", DRAIN_PATIENCE, () -> cluster.askHealthyMillis() >= EXPIRY_MILLIS)) {
       return new Calm(cluster.healthySinceMillis(), rendezvous.mark());
     }
-    if (!context.options().faults) {
+    if (!context.options().expectsFaults()) {
       seen.violations.add(Promise.COMPLETES, "the cluster was not healthy after the last write");
     }
     return Calm.NONE;

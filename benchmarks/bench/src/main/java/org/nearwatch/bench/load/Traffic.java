@@ -175,7 +175,7 @@ final class Traffic {
   private void sendSlot(int slot) {
     int dueMillis = runMillis + slot * slotMillis;
     if (slot == Math.ceilDiv(1000 * context.options().settle, slotMillis)) {
-      writer.floodUntil(runMillis + 1000 * context.options().seconds());
+      writer.floodUntil(runMillis + 1000 * context.options().measuredUntil());
     }
     if (slot % SLOTS_PER_CHURN_BATCH == 0 && share.owns(slot / SLOTS_PER_CHURN_BATCH)) {
       sendChurn(seconds(slot), seconds(slot + SLOTS_PER_CHURN_BATCH), dueMillis);

@@ -108,6 +108,14 @@ public final class RunOptions {
   public boolean faults = false;
 
   @Option(
+      names = "--then-faults",
+      paramLabel = "SECONDS",
+      description =
+          "Go on for this long after the measured time, while you cause faults. Answers are still"
+              + " checked, and waits are in the timeline (${DEFAULT-VALUE}).")
+  public int thenFaults = 0;
+
+  @Option(
       names = "--max-wait",
       description =
           "The longest wait for a change or a first result that passes the gate, in seconds"
@@ -118,6 +126,7 @@ public final class RunOptions {
   public void validate() {
     require("--settle", settle, 0, 86_400);
     require("--measure", measure, 1, 86_400);
+    require("--then-faults", thenFaults, 0, 86_400);
     require("--batch-ms", batchMillis, 1, 250);
     require("--watched", watched, 0, 1e8);
     require("--connections", connections, Math.max(1, Math.ceilDiv(watched, 50_000)), 1e6);
@@ -137,6 +146,16 @@ public final class RunOptions {
 
   /** Returns the seconds from the end of loading to the last write. */
   public int seconds() {
+    return measuredUntil() + thenFaults;
+  }
+
+  /** Returns the seconds from the end of loading to the end of the measured time. */
+  public int measuredUntil() {
     return settle + measure;
+  }
+
+  /** Tells whether faults may come at any time of the run. */
+  public boolean expectsFaults() {
+    return faults || thenFaults > 0;
   }
 }

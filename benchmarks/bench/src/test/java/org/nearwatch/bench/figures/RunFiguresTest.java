@@ -2,12 +2,15 @@ package org.nearwatch.bench.figures;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.bench.check.ChangeWaits.Kind;
+import org.nearwatch.bench.check.Progress;
 import org.nearwatch.bench.report.Following;
 import org.nearwatch.bench.report.Latencies;
 import org.nearwatch.bench.report.Latencies.Summary;
@@ -17,6 +20,7 @@ import org.nearwatch.bench.report.Report.Checked;
 import org.nearwatch.bench.report.Report.ClusterSample;
 import org.nearwatch.bench.report.Report.NodeSample;
 import org.nearwatch.bench.report.Report.Op;
+import org.nearwatch.bench.report.Report.Refusal;
 import org.nearwatch.bench.report.Report.Shown;
 import org.nearwatch.bench.report.Report.Stored;
 import org.nearwatch.bench.report.Report.StreamTrace;
@@ -30,6 +34,7 @@ import org.nearwatch.workload.WorkloadOptions;
 /** Holds the figures to a run small enough to work out by hand. */
 class RunFiguresTest {
   private static final long[] NONE = {};
+  private static final Progress UNHEARD = new Progress(_ -> {}, Duration.ZERO);
 
   /** Every post has all twenty words and stands on one point, so each matches and all tie. */
   private static WorkloadOptions workload() {
@@ -54,6 +59,16 @@ class RunFiguresTest {
 
   private static RunFigures figuresOf(
       List<Seen> seen, List<ClusterSample> cluster, Stored... more) {
+    return figuresOf(0, List.of(), UNHEARD, seen, cluster, more);
+  }
+
+  private static RunFigures figuresOf(
+      int thenFaults,
+      List<Refusal> refusals,
+      Progress progress,
+      List<Seen> seen,
+      List<ClusterSample> cluster,
+      Stored... more) {
     var tidewell = new Tidewell(workload());
     int number =
         IntStream.range(0, 100)
@@ -63,6 +78,7 @@ class RunFiguresTest {
     var run = new RunOptions();
     run.settle = 0;
     run.measure = 10;
+    run.thenFaults = thenFaults;
     List<Stored> stored =
         Stream.concat(
                 Stream.of(
@@ -99,14 +115,15 @@ class RunFiguresTest {
                 List.of(),
                 cluster,
                 Report.Calm.NONE,
-                List.of(),
+                refusals,
                 new Violations(),
                 new Latencies(),
                 new Latencies(),
                 new Latencies(),
                 new Latencies(),
                 new Latencies(),
-                new Report.Effort(0, 0, new Latencies(), Map.of()))));
+                new Report.Effort(0, 0, new Latencies(), Map.of()))),
+        progress);
   }
 
   private static Shown result(long position, int millis, long... order) {
@@ -168,6 +185,41 @@ class RunFiguresTest {
     assertThat(figures.p99()).isEqualTo(7000);
     assertThat(figures.max()).isEqualTo(7000);
     assertThat(figures.violations()).containsKey(Promise.FRESH);
+  }
+
+  @Test
+  void laterFaultsExcuseOnlyWhatComesAfterTheMeasuredTime() {
+    List<Seen> seen = List.of(new Seen(List.of(result(4, 1400, 2, 3, 4)), List.of()));
+    RunFigures after =
+        figuresOf(
+            5,
+            List.of(new Refusal(11, "write", "503", 1)),
+            UNHEARD,
+            seen,
+            List.of(),
+            new Stored(Op.SUBSCRIBE, 1000, 5, 1, 1, 11_000, 14_000));
+    assertThat(after.violations()).doesNotContainKeys(Promise.FRESH, Promise.ACCEPTS);
+    assertThat(after.refusedAfterLoading()).isZero();
+    assertThat(after.timeline().get(10).acknowledgement().max()).isEqualTo(3000);
+
+    RunFigures within =
+        figuresOf(
+            5,
+            List.of(new Refusal(10, "write", "503", 1)),
+            UNHEARD,
+            seen,
+            List.of(),
+            new Stored(Op.SUBSCRIBE, 1000, 5, 1, 1, 10_999, 14_000));
+    assertThat(within.violations()).containsKeys(Promise.FRESH, Promise.ACCEPTS);
+  }
+
+  @Test
+  void aLongCheckSaysHowFarItHasCome() {
+    var lines = new ArrayList<String>();
+    var _ = figuresOf(0, List.of(), new Progress(lines::add, Duration.ZERO), List.of(), List.of());
+    assertThat(lines)
+        .anyMatch(line -> line.endsWith("measuring chunks of posts: 1 of 1"))
+        .anyMatch(line -> line.endsWith("comparing results: 1 of 1"));
   }
 
   @Test
