@@ -2,12 +2,15 @@ package org.nearwatch.raft;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.lang.reflect.Field;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcFactory;
 import org.apache.ratis.grpc.server.GrpcLogAppender;
 import org.apache.ratis.grpc.server.GrpcServices;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.rpc.RpcFactory;
 import org.apache.ratis.rpc.RpcType;
@@ -30,6 +33,12 @@ import org.jspecify.annotations.Nullable;
 final class Sender extends GrpcLogAppender {
   /** More than a deposed leader can have added: 64 proposals, and in 0.1.0 a note for each. */
   private static final long STEP_BACK = 256;
+
+  /** A third of a second of full ticks. */
+  private static final long FAR_BEHIND = 16;
+
+  private static final Field STREAM =
+      RatisInternals.field(GrpcLogAppender.class, "appendLogRequestObserver");
 
   /**
    * Ratis's gRPC transport, with this sender and a {@link Receiver}. Ratis makes it by its name.
@@ -84,16 +93,37 @@ final class Sender extends GrpcLogAppender {
   private static final long COPY_NOTICE_MILLIS = 50;
 
   private final Syncs syncs;
+  private final Flight flight;
 
   // For the sender's own thread.
   private Timestamp noticedAt = Timestamp.currentTime().addTimeMs(-COPY_NOTICE_MILLIS);
 
   Sender(RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
-    super(server, leader, follower);
+    Flight requests = new Flight(Sender::nowMillis);
+    super(server, telling(requests, leader), follower);
+    flight = requests;
     syncs = (Syncs) server.getStateMachine().data();
-    var deadlines =
-        new Deadlines(TimeoutExecutor.getInstance(), () -> System.nanoTime() / 1_000_000);
+    var deadlines = new Deadlines(TimeoutExecutor.getInstance(), Sender::nowMillis);
     RatisInternals.set(GrpcLogAppender.class, this, "scheduler", deadlines);
+  }
+
+  private static long nowMillis() {
+    return System.nanoTime() / 1_000_000;
+  }
+
+  /** Ratis shows the leader each answer, once it has acted on it. */
+  private static LeaderState telling(Flight flight, LeaderState leader) {
+    return RatisInternals.wrap(
+        LeaderState.class,
+        leader,
+        (method, arguments, call) -> {
+          if (method.equals("onAppendEntriesReply")
+              && arguments[1] instanceof AppendEntriesReplyProto reply) {
+            flight.answered(
+                reply.getServerReply().getCallId(), reply.getResult() == AppendResult.SUCCESS);
+          }
+          return call.proceed();
+        });
   }
 
   /**
@@ -108,11 +138,17 @@ final class Sender extends GrpcLogAppender {
   public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(long callId, boolean heartbeat)
       throws RaftLogIOException {
     long before = getFollower().getNextIndex();
+    if (hasNoStream()) {
+      flight.lost();
+    }
     try {
       boolean withheld = heartbeat || withholdsEntries();
       var request = withheld ? null : super.newAppendEntriesRequest(callId, false);
       if (request == null && getHeartbeatWaitTimeMs() <= 0) {
         request = super.newAppendEntriesRequest(callId, /* heartbeat= */ true);
+      }
+      if (request != null && request.getEntriesCount() > 0) {
+        flight.sent(callId);
       }
       return request;
     } catch (IllegalStateException e) {
@@ -121,6 +157,20 @@ final class Sender extends GrpcLogAppender {
       }
       return null;
     }
+  }
+
+  private boolean hasNoStream() {
+    try {
+      return STREAM.get(this) == null;
+    } catch (IllegalAccessException e) {
+      throw RatisInternals.changed(e);
+    }
+  }
+
+  /** While there are some, a heartbeat names no entry: it may overtake them, and be refused. */
+  @Override
+  public boolean hasPendingDataRequests() {
+    return !flight.isEmpty();
   }
 
   /**
@@ -140,9 +190,13 @@ final class Sender extends GrpcLogAppender {
   /**
    * A leader that still has a truncation to carry out would count itself for entries that it has
    * not synced. And for a follower that is away, Ratis would read and encode megabytes at each try.
+   * One that is far behind gets a request at a time, since the next write shares the link and the
+   * network's thread with them.
    */
   private boolean withholdsEntries() {
+    long behind = getRaftLog().getLastCommittedIndex() - getFollower().getMatchIndex();
     return syncs.isTruncating()
+        || !flight.hasRoom(behind > FAR_BEHIND)
         || getFollower().getLastRpcResponseTime().elapsedTimeMs() > Elections.PATIENCE_MILLIS;
   }
 
@@ -172,6 +226,7 @@ final class Sender extends GrpcLogAppender {
    */
   @Override
   protected long getNextIndexForInconsistency(long requestFirstIndex, long replyNextIndex) {
+    flight.refused();
     long next = super.getNextIndexForInconsistency(requestFirstIndex, replyNextIndex);
     long least = Math.max(getRaftLog().getStartIndex(), getFollower().getMatchIndex()) + 1;
     boolean differs = replyNextIndex == requestFirstIndex - 1;

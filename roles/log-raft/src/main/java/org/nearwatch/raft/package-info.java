@@ -12,7 +12,7 @@
  *   <li>{@code RatisFiles}, {@code SoundRuns} and {@code MembersRecord} read and edit its files.
  *   <li>{@code Syncs} and {@code Receiver} rely on the order in which its log does its work.
  *   <li>{@code Sender} works round a race in its sender, and its slow search for the point where
- *       two logs diverge.
+ *       two logs diverge. {@code Flight} keeps it from sending entries again and again.
  *   <li>{@code Commits} raises a follower's commit index, and {@code FastChecksum} replaces the
  *       checksum in its writer.
  *   <li>{@code Shortcuts} and {@code Deadlines} take an entry past some of its threads.

@@ -3,21 +3,28 @@ package org.nearwatch.raft;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 import org.nearwatch.core.cluster.Keys;
 import org.nearwatch.core.cluster.RosterClient;
 import org.nearwatch.core.cluster.Setting;
+import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.feed.FeedReader;
 import org.nearwatch.feed.FeedWriter;
+import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
 import org.nearwatch.log.Crowd;
 import org.nearwatch.runtime.KeyMaker;
@@ -38,14 +45,19 @@ import org.nearwatch.runtime.NodeRuntime;
  * {@code crowd} adds 1,000 matchers that report and follow a plan of 10,000 groups, which then
  * changes twice a second, and 20 askers of the roster. After it, {@code refollow} moves 330
  * followers that have missed a change to other nodes. {@code starve} leaves the leader a tenth of
- * its time for the next 30 s, in slices too short for an election.
+ * its time for the next 30 s, in slices too short for an election. {@code hinder} gives it a busy
+ * rival for good. {@code lose} kills it, and {@code return} starts it again; each takes 10 s.
  *
  * <p>System properties give each node's {@code cores} (1), the busy {@code rivals} that share them
  * from the step {@code rivals} on (0), whether there is {@code tls}, and more {@code jvm} options.
+ * Further {@code readers} (0) take the whole feed, and each prefers another node. The {@code
+ * uplink} of each node is in Mbit/s; see {@link Uplinks}.
  */
 final class LogBenchmark {
   private static final int CORES = Integer.getInteger("cores", 1);
   private static final int RIVALS = Integer.getInteger("rivals", 0);
+  private static final int READERS = Integer.getInteger("readers", 0);
+  private static final int UPLINK = Integer.getInteger("uplink", 0);
   private static final List<String> FAULTS = List.of("kill", "freeze", "wipe", "power", "blackout");
 
   /** The launcher's. */
@@ -65,7 +77,13 @@ final class LogBenchmark {
   private final int firstCore;
   private final Posts posts = new Posts();
   private final List<Long> latencies = new ArrayList<>();
+
+  /** When the writes up to each position were due, until all readers have them. */
+  private final ConcurrentNavigableMap<Long, Long> dueByPosition = new ConcurrentSkipListMap<>();
+
+  private volatile long longestLagNanos;
   private volatile long planVersion;
+  private volatile int lost = -1;
   private long rate;
   private int turn;
 
@@ -111,20 +129,35 @@ final class LogBenchmark {
     log.awaitReady(0, 1, 2);
     log.onClient(this::startWriters);
     crowdHost.start(this::startReaders);
+    if (UPLINK > 0) {
+      Uplinks uplinks = new Uplinks(log.spec.logAddresses().getFirst().port(), UPLINK);
+      crowdHost.start(
+          env ->
+              env.loop()
+                  .every(100, () -> present().filter(log::leads).limit(1).forEach(uplinks::ledBy)));
+    }
     for (String step : steps) {
       if (step.equals("rivals")) {
         addRivals();
         continue;
       }
-      int leader = log.awaitReady(0, 1, 2);
+      int leader = log.awaitReady(present().toArray());
       double[] cpuBefore = cpuSeconds();
       long began = log.onClient(_ -> begin(step.matches("\\d+") ? Long.parseLong(step) : rate));
       String note = "";
-      if (!FAULTS.contains(step)) {
+      if (step.equals("lose")) {
+        lost = leader;
+        log.stop(leader);
+        Thread.sleep(STEP_MILLIS);
+      } else if (!FAULTS.contains(step)) {
         if (step.equals("crowd")) {
           addCrowd();
         } else if (step.equals("starve")) {
           starve(leader);
+        } else if (step.equals("hinder")) {
+          addRival(leader);
+        } else if (step.equals("return")) {
+          spawn(lost);
         } else if (step.equals("refollow")) {
           crowdHost.start(env -> CROWD.follow(env, log.spec.logAddresses(), 330, planVersion - 1));
         }
@@ -144,10 +177,18 @@ final class LogBenchmark {
             "back in %.1f s".formatted(step.equals("blackout") ? blackOut() : harm(step, leader));
       }
       String figures = log.onClient(_ -> figures(began));
+      long term = log.figure(present().findFirst().orElseThrow(), "raft_term");
       System.out.printf(
-          "%tT %-8s %s  term %d  %s%n",
-          System.currentTimeMillis(), step, figures, log.figure(0, "raft_term"), note);
+          "%tT %-8s %s  term %d  %s%n", System.currentTimeMillis(), step, figures, term, note);
+      if (lost >= 0 && log.isReady(lost)) {
+        System.out.printf("         log-%d is ready again%n", lost);
+        lost = -1;
+      }
     }
+  }
+
+  private IntStream present() {
+    return IntStream.range(0, 3).filter(node -> node != lost);
   }
 
   private void starve(int node) throws IOException {
@@ -237,9 +278,12 @@ final class LogBenchmark {
 
   private void addRivals() throws IOException {
     for (int rival = 0; rival < 3 * RIVALS; rival++) {
-      new ProcessBuilder("taskset", "-c", coresOf(rival % 3), "sh", "-c", "while :; do :; done")
-          .start();
+      addRival(rival % 3);
     }
+  }
+
+  private void addRival(int node) throws IOException {
+    new ProcessBuilder("taskset", "-c", coresOf(node), "sh", "-c", "while :; do :; done").start();
   }
 
   private String coresOf(int node) {
@@ -248,7 +292,9 @@ final class LogBenchmark {
 
   private double[] cpuSeconds() {
     return IntStream.range(0, 3)
-        .mapToDouble(node -> log.process(node).info().totalCpuDuration().get().toMillis() / 1e3)
+        .mapToObj(node -> Optional.ofNullable(log.process(node)))
+        .map(process -> process.flatMap(alive -> alive.info().totalCpuDuration()))
+        .mapToDouble(spent -> spent.orElse(Duration.ZERO).toMillis() / 1e3)
         .toArray();
   }
 
@@ -262,7 +308,22 @@ final class LogBenchmark {
     for (var address : log.spec.logAddresses()) {
       var _ = FeedReader.ofOutlines(env, List.of(address), FeedReader.NEWEST, new Ear(false));
     }
-    return new FeedReader(env, log.spec.logAddresses(), FeedReader.NEWEST, new Ear(true));
+    List<Address> sources = new ArrayList<>(log.spec.logAddresses());
+    List<FeedReader> whole = new ArrayList<>();
+    for (int reader = 0; reader <= READERS; reader++) {
+      whole.add(new FeedReader(env, sources, FeedReader.NEWEST, new Ear(reader == 0)));
+      Collections.rotate(sources, 1);
+    }
+    return env.loop().every(20, () -> noteLag(whole));
+  }
+
+  private void noteLag(List<FeedReader> readers) {
+    long least = readers.stream().mapToLong(FeedReader::position).min().orElseThrow();
+    dueByPosition.headMap(least, true).clear();
+    var unread = dueByPosition.firstEntry();
+    if (unread != null) {
+      longestLagNanos = Math.max(longestLagNanos, System.nanoTime() - unread.getValue());
+    }
   }
 
   private final class Ear implements FeedReader.Listener {
@@ -295,6 +356,7 @@ final class LogBenchmark {
     answeredAtNanos = dueNanos;
     readAtNanos = dueNanos;
     longestSilenceNanos = 0;
+    longestLagNanos = 0;
     return dueNanos;
   }
 
@@ -304,18 +366,19 @@ final class LogBenchmark {
       FeedWriter writer = writers.get(turn++ % WRITERS);
       dueNanos += SEND_MILLIS * 1_000_000;
       List<Write> writes = posts.take((int) (rate * SEND_MILLIS / 1000));
-      if (!writer.append(writes, all -> answered(due, all.size(), all.getLast().isInFeed()))) {
+      if (!writer.append(writes, all -> answered(due, all.size(), all.getLast()))) {
         failed += writes.size();
       }
     }
   }
 
-  private void answered(long due, int count, boolean stored) {
-    if (!stored) {
+  private void answered(long due, int count, Outcome last) {
+    if (!last.isInFeed()) {
       failed += count;
       return;
     }
     long now = System.nanoTime();
+    dueByPosition.put(last.position(), due);
     latencies.add(now - due);
     acknowledged += count;
     longestGapNanos = Math.max(longestGapNanos, now - answeredAtNanos);
@@ -327,7 +390,7 @@ final class LogBenchmark {
       return "no answer yet";
     }
     double[] millis = latencies.stream().mapToDouble(nanos -> nanos / 1e6).sorted().toArray();
-    return "%7.0f/s  ack ms %.1f / %.1f / %.0f  longest gap %d ms, reader %d  refused %d"
+    return "%7.0f/s  ack ms %.1f / %.1f / %.0f  longest gap %d ms, reader %d  lag %d  refused %d"
         .formatted(
             acknowledged * 1e9 / (System.nanoTime() - beganNanos),
             millis[millis.length / 2],
@@ -335,6 +398,7 @@ final class LogBenchmark {
             millis[millis.length - 1],
             longestGapNanos / 1_000_000,
             longestSilenceNanos / 1_000_000,
+            longestLagNanos / 1_000_000,
             failed);
   }
 }

@@ -281,6 +281,11 @@ final class RealLog implements Closeable {
     return status == null ? -1 : status.figures().get(name);
   }
 
+  boolean isReady(int node) {
+    NodeStatus status = statuses.get(node);
+    return status != null && status.ready();
+  }
+
   boolean leads(int node) {
     NodeStatus status = statuses.get(node);
     return status != null && status.leader();

@@ -3,13 +3,18 @@ package org.nearwatch.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.lang.reflect.Field;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.apache.ratis.grpc.server.GrpcLogAppender;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.util.Timestamp;
 import org.junit.jupiter.api.Test;
@@ -45,6 +50,74 @@ class SenderTest {
       assertThat(ours.getNextIndexForInconsistency(1000, 900)).as("a short log").isEqualTo(900);
       assertThat(ours.getNextIndexForInconsistency(743, 950)).as("committed").isEqualTo(950);
     }
+  }
+
+  /** Each repeat would be refused in its turn, and bring more. */
+  @Test
+  void afterARefusalNothingIsSentAgainWhileItIsStillOnItsWay() throws Exception {
+    try (RealLog log = new RealLog(root)) {
+      log.start(0, 1, 2);
+      int leader = log.pinLeader();
+      log.write(1);
+      LogAppender real = new Innards(log.host(leader)).sender((leader + 1) % 3);
+      long[] match = {Long.MAX_VALUE / 2};
+      AtomicLong clock = new AtomicLong();
+      Sender ours = unconnected(real, follower(real, () -> 1, () -> match[0]), clock::get);
+      assertThat(sends(ours, 1)).isTrue();
+      assertThat(sends(ours, 2)).as("without waiting").isTrue();
+
+      answer(ours, 1, AppendResult.INCONSISTENCY);
+      assertThat(sends(ours, 3)).isFalse();
+      assertThat(ours.newAppendEntriesRequest(4, true)).isNull();
+      assertThat(ours.hasPendingDataRequests()).isTrue();
+      answer(ours, 2, AppendResult.INCONSISTENCY);
+      assertThat(sends(ours, 5)).isTrue();
+      assertThat(sends(ours, 6)).as("until one is taken").isFalse();
+      answer(ours, 5, AppendResult.SUCCESS);
+      assertThat(sends(ours, 7)).isTrue();
+      assertThat(sends(ours, 8)).isTrue();
+
+      match[0] = Long.MIN_VALUE / 2;
+      assertThat(sends(ours, 9)).as("far behind").isFalse();
+      clock.addAndGet(Flight.PATIENCE_MILLIS);
+      assertThat(sends(ours, 10)).as("an answer may never come").isTrue();
+      assertThat(sends(ours, 11)).isFalse();
+      RatisInternals.field(GrpcLogAppender.class, "appendLogRequestObserver").set(ours, null);
+      assertThat(sends(ours, 12)).as("on a new stream").isTrue();
+    }
+  }
+
+  /** A sender that believes it has a stream, and whose requests go nowhere. */
+  private static Sender unconnected(LogAppender real, FollowerInfo follower, LongSupplier clock)
+      throws ReflectiveOperationException {
+    LeaderState leader =
+        RatisInternals.wrap(
+            LeaderState.class,
+            real.getLeaderState(),
+            (method, arguments, call) -> {
+              if (method.equals("newAppendEntriesRequestProto")) {
+                arguments[0] = real.getFollower();
+              }
+              return method.equals("onAppendEntriesReply") ? null : call.proceed();
+            });
+    Sender sender = new Sender(real.getServer(), leader, follower);
+    RatisInternals.set(RatisInternals.get(sender, "flight"), "nowMillis", clock);
+    Field stream = RatisInternals.field(GrpcLogAppender.class, "appendLogRequestObserver");
+    stream.set(sender, stream.get(real));
+    return sender;
+  }
+
+  private static boolean sends(Sender sender, long call) throws IOException {
+    return sender.newAppendEntriesRequest(call, false) != null;
+  }
+
+  private static void answer(Sender sender, long call, AppendResult result) {
+    if (result == AppendResult.INCONSISTENCY) {
+      var _ = sender.getNextIndexForInconsistency(-1, 1);
+    }
+    var reply = AppendEntriesReplyProto.newBuilder().setResult(result);
+    reply.getServerReplyBuilder().setCallId(call);
+    sender.getLeaderState().onAppendEntriesReply(sender, reply.build());
   }
 
   /** Until a truncation is done, Ratis would take the leader's new entries for synced. */
@@ -101,14 +174,18 @@ class SenderTest {
   /** A follower that has just been heard, and whose next index moves whenever it is read. */
   private static FollowerInfo restless(LogAppender sender) {
     AtomicLong next = new AtomicLong(1);
+    return follower(sender, () -> next.addAndGet(2), () -> -1);
+  }
+
+  private static FollowerInfo follower(LogAppender sender, LongSupplier next, LongSupplier match) {
     return (FollowerInfo)
         Proxy.newProxyInstance(
             FollowerInfo.class.getClassLoader(),
             new Class<?>[] {FollowerInfo.class},
             (_, method, arguments) ->
                 switch (method.getName()) {
-                  case "getNextIndex" -> next.addAndGet(2);
-                  case "getMatchIndex" -> -1L;
+                  case "getNextIndex" -> next.getAsLong();
+                  case "getMatchIndex" -> match.getAsLong();
                   default ->
                       method.getReturnType() == Timestamp.class
                           ? Timestamp.currentTime().addTimeMs(60_000)
