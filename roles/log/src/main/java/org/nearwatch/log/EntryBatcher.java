@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,10 +30,12 @@ import org.nearwatch.feed.Runs;
 import org.nearwatch.feed.StallDetector;
 import org.nearwatch.feed.WriteProtocol;
 import org.nearwatch.feed.WriteProtocol.Reply;
+import org.nearwatch.log.WaitingRequests.Place;
 
 /**
  * The writers' door to the log. On the leader it gathers their requests into an entry each tick,
- * and answers them when that entry has been applied and vouched for.
+ * and answers them when that entry has been applied and vouched for. Under overload, {@link Credit}
+ * keeps its queues short, and {@link WaitingRequests} says who goes first.
  */
 final class EntryBatcher {
   /*
@@ -57,12 +60,19 @@ final class EntryBatcher {
   /** Over a second of full ticks. It bounds what a deposed leader leaves to be truncated. */
   private static final int MAX_PROPOSED_ENTRIES = 64;
 
+  /**
+   * Without room for all that waits, so many entries share what there is. One that took it all
+   * would be answered at once and followed by its like, and sending, syncing and applying would
+   * take turns.
+   */
+  private static final int CROWDED_ENTRIES = 6;
+
   /** About the heap of a request's objects, so that barriers count too. */
   private static final int REQUEST_OVERHEAD_BYTES = 128;
 
   /** A request's count and writes are the range {@code from} to {@code to} of {@code data}. */
   private record Request(
-      Link link,
+      Writer writer,
       long atMillis,
       long id,
       byte[] head,
@@ -85,6 +95,7 @@ final class EntryBatcher {
       long atMillis,
       List<Request> requests,
       int bytes,
+      long bytesUnderWay,
       @Nullable NodeStatus suspicion) {}
 
   private final EntryClock clock;
@@ -100,13 +111,13 @@ final class EntryBatcher {
   private final LongSupplier forgotten;
   private final Shortfall shortfall;
 
-  /** The id of the last request that came over each link. */
-  private final Map<Link, Long> writers = new LinkedHashMap<>();
+  private final Set<Writer> writers = new LinkedHashSet<>();
 
   /** The writers that have had the runs and gaps of {@link #history}. */
-  private final Set<Link> told = new HashSet<>();
+  private final Set<Writer> told = new HashSet<>();
 
-  private final ArrayDeque<Request> waiting = new ArrayDeque<>();
+  private final Credit credit = new Credit();
+  private final WaitingRequests<Request> waiting = new WaitingRequests<>();
   private final ArrayDeque<Proposal> proposed = new ArrayDeque<>();
   private Loop.@Nullable Timer timer;
   private LeaderPace pace;
@@ -117,7 +128,6 @@ final class EntryBatcher {
   private long run;
 
   private long nextId;
-  private long waitingBytes;
   private long proposedBytes;
   private long proposedAtMillis;
   private long refusedBusy;
@@ -149,8 +159,8 @@ final class EntryBatcher {
     pace = new LeaderPace(loop.nowMillis());
     nextId = loop.random().nextLong();
     proposedAtMillis = loop.nowMillis() - HEARTBEAT_MILLIS;
-    env.network().serve(WriteProtocol.SERVICE, _ -> new Writer());
-    loop.every(WriteProtocol.ALIVE_MILLIS, () -> writers.forEach(EntryBatcher::sayAlive));
+    env.network().serve(WriteProtocol.SERVICE, Writer::new);
+    loop.every(WriteProtocol.ALIVE_MILLIS, () -> writers.forEach(Writer::sayAlive));
   }
 
   /** Forgets every request, and tells the writers where things stand. */
@@ -158,7 +168,6 @@ final class EntryBatcher {
     waiting.clear();
     proposed.clear();
     told.clear();
-    waitingBytes = 0;
     proposedBytes = 0;
     if (term != consensus.leadingTerm()) {
       pace = new LeaderPace(loop.nowMillis());
@@ -166,7 +175,7 @@ final class EntryBatcher {
       run = nextId;
     }
     term = consensus.leadingTerm();
-    writers.keySet().forEach(this::announce);
+    writers.forEach(Writer::announce);
     arm();
   }
 
@@ -204,22 +213,25 @@ final class EntryBatcher {
     boolean wasBlocked = !hasRoom();
     proposed.removeFirst();
     proposedBytes -= oldest.bytes();
-    length.committed(loop.nowMillis() - oldest.atMillis());
+    long now = loop.nowMillis();
+    length.committed(now - oldest.atMillis());
+    credit.answered(oldest.bytes(), oldest.bytesUnderWay(), now - oldest.atMillis(), now);
     pace.answered(oldest.bytes(), loop.nowMillis() - oldest.sinceMillis(), loop.nowMillis());
-    Map<Link, WireWriter> answers = new LinkedHashMap<>();
+    Map<Writer, WireWriter> answers = new LinkedHashMap<>();
     for (Request request : oldest.requests()) {
       WireWriter verdicts = request.verdicts();
       if (request.isBarrier()) {
         verdicts.varint(floor);
       }
+      request.writer().account.answered(request.cost(), now);
       answers
           .computeIfAbsent(
-              request.link(), _ -> new WireWriter().u8(Reply.DONE.ordinal()).varint(endPosition))
+              request.writer(), _ -> new WireWriter().u8(Reply.DONE.ordinal()).varint(endPosition))
           .varint(request.id())
           .bytes(verdicts.array(), 0, verdicts.size());
     }
     tellHistory(answers.keySet(), after);
-    answers.forEach(Link::send);
+    answers.forEach(Writer::answer);
     if (wasBlocked) {
       arm();
     }
@@ -229,16 +241,16 @@ final class EntryBatcher {
     return one.runs().equals(other.runs()) && one.gaps().equals(other.gaps());
   }
 
-  private void tellHistory(Set<Link> links, History latest) {
+  private void tellHistory(Set<Writer> answered, History latest) {
     if (!hasSamePast(latest, history)) {
       history = latest;
       told.clear();
     }
-    for (Link link : links) {
-      if (writers.containsKey(link) && told.add(link)) {
+    for (Writer writer : answered) {
+      if (writers.contains(writer) && told.add(writer)) {
         WireWriter message = new WireWriter().u8(Reply.HISTORY.ordinal());
         history.runs().write(message);
-        link.send(message.list(history.gaps(), Losses.Gap::write));
+        writer.link.send(message.list(history.gaps(), Losses.Gap::write));
       }
     }
   }
@@ -248,7 +260,7 @@ final class EntryBatcher {
   }
 
   long waitingBytes() {
-    return waitingBytes;
+    return waiting.bytes();
   }
 
   long refusedBusy() {
@@ -259,27 +271,12 @@ final class EntryBatcher {
     return refusedFull;
   }
 
-  private static void sayAlive(Link link, long lastId) {
-    link.send(new WireWriter().u8(Reply.ALIVE.ordinal()).i64(lastId));
-  }
-
   private boolean takesWrites() {
     return term > 0 && !shortfall.isProven();
   }
 
-  private void announce(Link link) {
-    Reply reply = takesWrites() ? Reply.LEADING : Reply.NOT_LEADING;
-    WireWriter message = new WireWriter().u8(reply.ordinal()).varint(term);
-    message.varint(feedEnd.getAsLong()).varint(rules.retryWindow());
-    link.send(message.varint(forgotten.getAsLong()));
-    if (WriteProtocol.grantsCredit(link.version())) {
-      link.send(
-          new WireWriter().u8(Reply.CREDIT.ordinal()).varint(WriteProtocol.MOST_CREDIT_BYTES));
-    }
-  }
-
   private boolean hasRoom() {
-    return proposedBytes < LogHeap.PROPOSED_BYTES && proposed.size() < MAX_PROPOSED_ENTRIES;
+    return proposedBytes < credit.proposableBytes() && proposed.size() < MAX_PROPOSED_ENTRIES;
   }
 
   /** A tick is counted from the last entry, so a write that finds the log idle does not wait. */
@@ -304,18 +301,27 @@ final class EntryBatcher {
     arm();
   }
 
+  private long nextEntryBytes() {
+    long most = credit.proposableBytes();
+    if (proposedBytes + waiting.bytes() > most) {
+      return Math.min(waiting.bytes(), most / CROWDED_ENTRIES);
+    }
+    // Routers take ticks in turn, so what needs several entries is split evenly.
+    return waiting.bytes() / Math.max(1, Math.ceilDiv(waiting.bytes(), ENTRY_BYTES));
+  }
+
   /** Under a suspicion the requests wait, and an empty entry settles it. */
   private void propose(@Nullable NodeStatus suspicion) {
     List<Request> requests = new ArrayList<>();
     int bytes = 0;
-    // Routers take ticks in turn, so what needs several entries is split evenly.
-    long share =
-        suspicion != null ? 0 : waitingBytes / Math.max(1, Math.ceilDiv(waitingBytes, ENTRY_BYTES));
-    while (bytes < share && (bytes == 0 || bytes + waiting.getFirst().cost() <= ENTRY_BYTES)) {
-      bytes += waiting.getFirst().cost();
-      requests.add(waiting.removeFirst());
+    long sinceMillis = loop.nowMillis();
+    long share = suspicion != null ? 0 : nextEntryBytes();
+    while (bytes < share && (bytes == 0 || bytes + waiting.nextCost() <= ENTRY_BYTES)) {
+      Request request = waiting.remove();
+      bytes += request.cost();
+      sinceMillis = Math.min(sinceMillis, request.atMillis());
+      requests.add(request);
     }
-    waitingBytes -= bytes;
     WireWriter entry = Entry.begin(nextId, clock.millis(), rules, bytes, level.current());
     entry.u8(Entry.Item.RUN.ordinal()).i64(run);
     long passedMillis = clock.passedMillis();
@@ -331,28 +337,58 @@ final class EntryBatcher {
       entry.raw(request.head(), 0, request.head().length);
       entry.raw(request.data(), request.from(), request.to() - request.from());
     }
-    long sinceMillis = requests.isEmpty() ? loop.nowMillis() : requests.getFirst().atMillis();
-    proposed.addLast(
-        new Proposal(nextId++, sinceMillis, proposedAtMillis, requests, bytes, suspicion));
-    length.proposed(bytes, proposedAtMillis);
     proposedBytes += bytes;
+    proposed.addLast(
+        new Proposal(
+            nextId++, sinceMillis, proposedAtMillis, requests, bytes, proposedBytes, suspicion));
+    length.proposed(bytes, proposedAtMillis);
     consensus.propose(entry.toBytes());
   }
 
   private final class Writer implements LinkHandler {
-    @Override
-    public void onOpen(Link link) {
-      writers.put(link, StallDetector.NONE);
-      announce(link);
+    final Link link;
+    final Credit.Account account = credit.new Account();
+    private final Place place = new Place();
+    private long lastId = StallDetector.NONE;
+    private long granted;
+
+    Writer(Link link) {
+      this.link = link;
+    }
+
+    void sayAlive() {
+      link.send(new WireWriter().u8(Reply.ALIVE.ordinal()).i64(lastId));
+    }
+
+    void announce() {
+      Reply reply = takesWrites() ? Reply.LEADING : Reply.NOT_LEADING;
+      WireWriter message = new WireWriter().u8(reply.ordinal()).varint(term);
+      message.varint(feedEnd.getAsLong()).varint(rules.retryWindow());
+      link.send(message.varint(forgotten.getAsLong()));
+      granted = WriteProtocol.LEAST_CREDIT_BYTES;
+    }
+
+    void answer(WireWriter done) {
+      if (granted != account.grant() && WriteProtocol.grantsCredit(link.version())) {
+        granted = account.grant();
+        link.send(new WireWriter().u8(Reply.CREDIT.ordinal()).varint(granted));
+      }
+      link.send(done);
     }
 
     @Override
-    public void onMessage(Link link, WireReader in) {
+    public void onOpen(Link opened) {
+      writers.add(this);
+      announce();
+    }
+
+    @Override
+    public void onMessage(Link from, WireReader in) {
       if (!takesWrites()) {
         return;
       }
       long id = in.varlong();
-      writers.replace(link, id);
+      lastId = id;
       int current = level.current();
       var writes = new CheckedWrites(in, current, WriteProtocol.namesLevels(link.version()));
       String refusal = refusals.apply(writes);
@@ -362,31 +398,35 @@ final class EntryBatcher {
       } else if (refusal != null) {
         refusedFull++;
         link.send(new WireWriter().u8(Reply.DISK_FULL.ordinal()).varint(id).string(refusal));
-      } else if (waitingBytes >= LogHeap.WAITING_BYTES) {
+      } else if (waiting.bytes() >= LogHeap.WAITING_BYTES) {
+        // Only very many writers come to this, or ones of a release that knows no credit.
         refusedBusy++;
         link.send(new WireWriter().u8(Reply.BUSY.ordinal()).varint(id));
       } else {
-        waiting.addLast(
+        boolean wasIdle = waiting.isEmpty();
+        var request =
             new Request(
-                link,
+                this,
                 loop.nowMillis(),
                 id,
                 writes.head,
                 in.array(),
                 writes.from,
                 writes.to,
-                new WireWriter()));
-        waitingBytes += waiting.getLast().cost();
-        if (waiting.size() == 1) {
+                new WireWriter());
+        // A barrier does not stand behind its own writer's backlog.
+        Place at = writes.isEmpty() ? new Place() : place;
+        waiting.add(request, request.cost(), writes.priority(), at);
+        if (wasIdle) {
           arm();
         }
       }
     }
 
     @Override
-    public void onClosed(Link link) {
-      writers.remove(link);
-      told.remove(link);
+    public void onClosed(Link closed) {
+      writers.remove(this);
+      told.remove(this);
     }
   }
 }

@@ -33,16 +33,21 @@ public final class ModelConsensus {
 
   private record Committed(LogPoint point, byte[] entry) {}
 
+  private record Proposal(byte[] entry, double dueMillis) {}
+
   private final SimWorld world;
   private final int size;
   private final Map<Address, Member> members = new LinkedHashMap<>();
   private final List<Committed> log = new ArrayList<>();
-  private final List<byte[]> uncommitted = new ArrayList<>();
+  private final List<Proposal> uncommitted = new ArrayList<>();
   private final Set<Address> slow = new HashSet<>();
   private final Set<Address> deceived = new HashSet<>();
   private final Set<Address> heldBack = new HashSet<>();
   private final Set<Address> rejoining = new HashSet<>();
   private BiConsumer<LogPoint, byte[]> witness = (_, _) -> {};
+  private double bytesAMilli = Double.POSITIVE_INFINITY;
+  private double busyUntilMillis;
+  private long commitMillis;
   private long firstIndex;
   private long term;
   private Member leader;
@@ -131,6 +136,12 @@ public final class ModelConsensus {
     var _ = isSlow ? slow.add(address) : slow.remove(address);
   }
 
+  /** Commits no more than so many bytes a second, and each entry so long after its turn. */
+  public void limit(double bytesASecond, long bareCommitMillis) {
+    bytesAMilli = bytesASecond / 1000;
+    commitMillis = bareCommitMillis;
+  }
+
   /** Plants a fork: a node is not given the next entry that has writes. */
   public void hideNextWrites(Address address) {
     deceived.add(address);
@@ -211,7 +222,7 @@ public final class ModelConsensus {
         // The old leader's last proposals may have reached a follower, or not.
         uncommitted
             .subList(0, world.random().nextInt(uncommitted.size() + 1))
-            .forEach(ModelConsensus.this::commit);
+            .forEach(proposal -> commit(proposal.entry()));
         uncommitted.clear();
         leader = this;
         believe(++term);
@@ -219,14 +230,19 @@ public final class ModelConsensus {
       if (leader == this && hasMajority()) {
         ledAtMillis = now;
         heardAtMillis = now;
-        uncommitted.forEach(ModelConsensus.this::commit);
-        uncommitted.clear();
+        commitWhatIsDue(now);
       } else if (believedTerm > 0 && now - heardAtMillis >= 2 * ELECTION_MILLIS) {
         leader = leader == this ? null : leader;
         believe(0);
       }
       if (leader != null && reaches(leader) && !heldBack.contains(address)) {
         follow();
+      }
+    }
+
+    private void commitWhatIsDue(long now) {
+      while (!uncommitted.isEmpty() && uncommitted.getFirst().dueMillis() <= now) {
+        commit(uncommitted.removeFirst().entry());
       }
     }
 
@@ -277,7 +293,9 @@ public final class ModelConsensus {
     @Override
     public void propose(byte[] entry) {
       if (leader == this) {
-        uncommitted.add(entry);
+        busyUntilMillis =
+            Math.max(busyUntilMillis, (double) world.nowMillis()) + entry.length / bytesAMilli;
+        uncommitted.add(new Proposal(entry, busyUntilMillis + commitMillis));
       }
     }
 
