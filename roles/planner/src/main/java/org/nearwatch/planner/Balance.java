@@ -148,7 +148,9 @@ final class Balance {
             to.tolerates()
                 && group.mayMove(from, to)
                 && !layout.moves.hasLeft(group, to)
-                && (urgent || !LaneSpread.piles(layout, group, from, to));
+                && (urgent
+                    || !(LaneSpread.piles(layout, group, from, to)
+                        || Pairs.crowd(layout, group, from, to)));
     List<PlannedMatcher> receivers = new ArrayList<>();
     for (PlannedMatcher to : layout.receiving) {
       if (willDo.test(to)) {

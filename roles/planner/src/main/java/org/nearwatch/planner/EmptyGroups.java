@@ -2,7 +2,10 @@ package org.nearwatch.planner;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.plan.Branch;
 import org.nearwatch.core.plan.Split;
@@ -12,7 +15,8 @@ import org.nearwatch.core.plan.Step;
  * Makes the groups that begin empty: a first cut of the inhabited world, and the lanes.
  *
  * <p>Here neighbours are dealt to <em>different</em> matchers. Nothing is known yet, and whichever
- * region is loaded first should start out on as many machines as it can.
+ * region is loaded first should start out on as many machines as it can. With a store the first cut
+ * is also dealt to as many {@link Pairs} as there are.
  */
 final class EmptyGroups {
   /** More would hardly lighten a surge, and each adds to its posts' fan-out. */
@@ -26,6 +30,7 @@ final class EmptyGroups {
   private final Layout layout;
   private final List<PlannedMatcher> matchers;
   private final int[] dealt;
+  private final Map<Set<PlannedMatcher>, Integer> dealtTogether = new HashMap<>();
 
   private EmptyGroups(Layout layout) {
     this.layout = layout;
@@ -53,12 +58,12 @@ final class EmptyGroups {
     }
     int lanes = layout.plan.lanes().size();
     if (lanes == 0) {
-      addLane(cut(firstCount(matchers.size()), SOUTH, NORTH, -180, 180));
+      addLane(cut(firstCount(matchers.size()), SOUTH, NORTH, -180, 180), hasStore());
       lanes++;
     }
     matchers.forEach(matcher -> dealt[matcher.index] = matcher.laneCopies);
     for (; lanes <= Math.min(MAX_LANES, lanesEach() * matchers.size() / layout.copies); lanes++) {
-      addLane(new Branch.Leaf(layout.newGroupId()));
+      addLane(new Branch.Leaf(layout.newGroupId()), /* partsPairs= */ false);
     }
   }
 
@@ -67,17 +72,20 @@ final class EmptyGroups {
    * threads can share. See journal/matcher-surge.md.
    */
   private int lanesEach() {
-    boolean hasStore = !layout.plan.withRole(Role.STORE).isEmpty();
-    return hasStore && matchers.stream().allMatch(matcher -> matcher.hasCrew) ? 2 : 1;
+    return hasStore() && matchers.stream().allMatch(matcher -> matcher.hasCrew) ? 2 : 1;
   }
 
-  private void addLane(Branch root) {
+  private boolean hasStore() {
+    return !layout.plan.withRole(Role.STORE).isEmpty();
+  }
+
+  private void addLane(Branch root, boolean partsPairs) {
     List<List<String>> holders = new ArrayList<>();
-    root.forEachGroup(_ -> holders.add(pickHolders()));
+    root.forEachGroup(_ -> holders.add(pickHolders(partsPairs)));
     layout.steps.add(new Step.AddLane(root, holders));
   }
 
-  private List<String> pickHolders() {
+  private List<String> pickHolders(boolean partsPairs) {
     List<PlannedMatcher> picked = new ArrayList<>();
     while (picked.size() < layout.copies) {
       PlannedMatcher next =
@@ -85,12 +93,20 @@ final class EmptyGroups {
               .filter(matcher -> !picked.contains(matcher))
               .min(
                   Comparator.<PlannedMatcher>comparingInt(matcher -> matcher.conflictWith(picked))
+                      .thenComparingInt(matcher -> partsPairs ? timesDealt(matcher, picked) : 0)
                       .thenComparingInt(matcher -> dealt[matcher.index]))
               .orElseThrow();
       dealt[next.index]++;
+      picked.forEach(other -> dealtTogether.merge(Set.of(other, next), 1, Integer::sum));
       picked.add(next);
     }
     return picked.stream().map(matcher -> matcher.name).toList();
+  }
+
+  private int timesDealt(PlannedMatcher matcher, List<PlannedMatcher> with) {
+    return with.stream()
+        .mapToInt(each -> dealtTogether.getOrDefault(Set.of(each, matcher), 0))
+        .sum();
   }
 
   private Branch cut(int leaves, double south, double north, double west, double east) {

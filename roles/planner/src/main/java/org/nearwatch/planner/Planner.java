@@ -249,6 +249,7 @@ public final class Planner {
       EmptyGroups.addMissing(layout);
       annexing.run(layout, now);
       merging.run(layout, now);
+      Pairs.run(layout);
     }
     spareTime.settle(layout);
     boolean loaded = layout.meanLoad > 0 && !layout.lightestFirst.isEmpty();

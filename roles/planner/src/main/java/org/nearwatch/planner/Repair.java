@@ -165,7 +165,10 @@ final class Repair {
     return "it has %d copies, and should have %d".formatted(group.matchers.size(), layout.copies);
   }
 
-  /** Room comes first, then independence, then the budget and lag, and then load and neighbours. */
+  /**
+   * Room comes first, then independence, then the budget and lag, and then pairs, load and
+   * neighbours.
+   */
   private @Nullable PlannedMatcher bestMatcher(
       PlannedGroup group, @Nullable PlannedMatcher replaced) {
     PlannedMatcher best = null;
@@ -181,6 +184,7 @@ final class Repair {
               + (matcher.canReceive() ? 0 : 1e4)
               + (matcher.isCalm() ? 0 : 1e3)
               + (Score.isRoomy(layout, matcher, group) ? 0 : 1e2)
+              + (Pairs.crowd(layout, group, replaced, matcher) ? 10 : 0)
               + (group.lane > 0 ? matcher.laneCopies : 0)
               + Score.work(layout, matcher, 0)
               + 1e-3 * matcher.groups.size()

@@ -54,7 +54,11 @@ final class Score {
 
   /** Whether the matcher can take the group at no cost in memory. */
   static boolean isRoomy(Layout layout, PlannedMatcher matcher, PlannedGroup group) {
-    return memory(layout, matcher.bytes + group.bytes(), matcher.leastRoomBytes) == 0;
+    return isRoomy(layout, matcher, group.bytes());
+  }
+
+  static boolean isRoomy(Layout layout, PlannedMatcher matcher, long moreBytes) {
+    return memory(layout, matcher.bytes + moreBytes, matcher.leastRoomBytes) == 0;
   }
 
   /**
