@@ -47,6 +47,9 @@ final class ClientRoute {
   boolean open = true;
   boolean caughtUp;
 
+  /** Whether it had no {@link Window} of its own when ticks were last asked for. */
+  boolean isReplaying;
+
   /** For how long the feed has been past it while it took no step. */
   long stalledMillis;
 

@@ -54,6 +54,11 @@ public final class RouteClient {
       return true;
     }
 
+    /** Whether readers are served from the group's copy, or will be as soon as it is exact. */
+    default boolean isLive(int group) {
+      return false;
+    }
+
     /** Whether more routes are about to be opened. */
     default boolean isLoading() {
       return false;
@@ -116,7 +121,7 @@ public final class RouteClient {
     Replies replies = new Replies();
     pool = new Pool(router -> new RouterLink(env, router, replies));
     publisher = new Publisher(loop);
-    window = new Window(pool, publisher, listener::isLoading);
+    window = new Window(pool, publisher, listener::isLoading, listener::isLive);
     choice = new RouterChoice(pool, cluster, self);
     publisher.shareRoutersAmong(choice.sets());
     loop.every(2 * Pool.REVIEW_MILLIS, this::reviewOnTime);

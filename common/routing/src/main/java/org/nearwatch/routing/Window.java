@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.RoleHeap;
 
@@ -14,10 +15,11 @@ import org.nearwatch.core.cluster.RoleHeap;
  * Decides which ticks a matcher asks for. That is all the flow control that there is: a router
  * sends nothing unasked.
  *
- * <p>Each copy near the front has a window of its own. Those further behind share one that starts
- * at the oldest, so a hundred copies at a hundred checkpoints replay in one pass. But while any of
- * them is its group's source, the pass is for the sources alone: no other copy of their groups is
- * much further on, so readers wait for these.
+ * <p>A copy that is served has a window of its own, however far behind it is, since readers and
+ * writers may wait for it. So has one near the front. The others <em>replay</em>. They share a
+ * window that starts at the oldest, so a hundred copies at a hundred checkpoints replay in one
+ * pass. But while any of them is its group's source, the pass is for the sources alone: no other
+ * copy of their groups is much further on, so readers wait for these.
  *
  * <p>A window is sized by the latest tick messages, and the next may be far larger. One that finds
  * no room is <em>shelved</em>: thrown away, and asked for again when there is.
@@ -38,6 +40,7 @@ final class Window {
   private final Pool pool;
   private final Publisher publisher;
   private final BooleanSupplier isLoading;
+  private final IntPredicate isServed;
 
   /** The asks whose tick messages are here, or have room kept for them. */
   private final List<Ask> admitted = new ArrayList<>();
@@ -52,7 +55,8 @@ final class Window {
    */
   private boolean hasKeptUp;
 
-  Window(Pool pool, Publisher publisher, BooleanSupplier isLoading) {
+  Window(Pool pool, Publisher publisher, BooleanSupplier isLoading, IntPredicate isServed) {
+    this.isServed = isServed;
     this.isLoading = isLoading;
     this.publisher = publisher;
     this.pool = pool;
@@ -129,28 +133,29 @@ final class Window {
     long liveFrom = hasKeptUp ? front - RouteProtocol.LIVE_TICKS : Long.MAX_VALUE;
     List<ClientRoute> behind = new ArrayList<>(0);
     for (ClientRoute route : wanting) {
-      if (route.tick < liveFrom) {
+      route.isReplaying = route.tick < liveFrom && !isServed.test(route.group);
+      if (route.isReplaying) {
         behind.add(route);
       }
     }
     long rear = behind.isEmpty() ? 0 : choosePass(behind, wanting);
     List<ClientRoute> previous = List.of();
-    List<ClientRoute> routes = nextAskers(wanting, liveFrom, rear);
+    List<ClientRoute> routes = nextAskers(wanting, rear);
     while (!routes.isEmpty()) {
       previous = routes.equals(previous) ? previous : routes;
       ask(1 + routes.getFirst().askedThrough(), previous);
-      routes = nextAskers(wanting, liveFrom, rear);
+      routes = nextAskers(wanting, rear);
     }
   }
 
   /** Of the routes whose windows are not full, those that have asked for least. */
-  private List<ClientRoute> nextAskers(List<ClientRoute> wanting, long liveFrom, long rear) {
+  private List<ClientRoute> nextAskers(List<ClientRoute> wanting, long rear) {
     int ticks = ticks();
     long least = Long.MAX_VALUE;
     List<ClientRoute> askers = new ArrayList<>(0);
     for (ClientRoute route : wanting) {
       long through = route.askedThrough();
-      if (through <= least && through < (route.tick >= liveFrom ? route.tick : rear) + ticks) {
+      if (through <= least && through < (route.isReplaying ? rear : route.tick) + ticks) {
         if (through < least) {
           least = through;
           askers.clear();

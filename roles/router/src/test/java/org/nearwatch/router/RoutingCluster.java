@@ -242,6 +242,7 @@ final class RoutingCluster {
     final NodeSpec spec;
     RouteClient client;
     final List<String> events = new ArrayList<>();
+    final List<Integer> served = new ArrayList<>();
     int mostTermsInABatch;
     boolean held;
     boolean heldByEachStep;
@@ -270,6 +271,17 @@ final class RoutingCluster {
         Copy copy = copy(group);
         client.open(group, copy.position, copy.exactAt, copy.engine);
       }
+    }
+
+    void takeOver(Matcher from, int group) {
+      from.client.close(group);
+      copies.put(group, Objects.requireNonNull(from.copies.remove(group)));
+      open(group);
+    }
+
+    @Override
+    public boolean isLive(int group) {
+      return served.contains(group);
     }
 
     long boxesSent() {
