@@ -61,6 +61,9 @@ public final class Engine {
   private long postsProbed;
   private long arrivals;
 
+  /** The end of the last tick that had a sleep of all. It matters only until that tick is over. */
+  private long allAsleepAt;
+
   /** An empty engine. */
   public Engine() {
     this(Tuning.DEFAULT);
@@ -202,19 +205,31 @@ public final class Engine {
         case UNSUBSCRIBE -> departures |= unsubscribe(batch, pick);
         case WIDEN, FILL -> new Refills(store, judge, summaries).apply(batch, pick);
         case REVISE -> new Revisions(store, judge, summaries).apply(batch, pick);
-        case SLEEP, KEEP ->
-            departures |=
-                new Sleeps(store, judge, summaries)
-                    .apply(
-                        batch.position(pick),
-                        Roll.read(batch.array(pick), batch.offset(pick), batch.length(pick)));
+        case SLEEP, KEEP -> departures |= applyRoll(batch, pick);
         case RESPELL, POST, REMOVE, NOTE, PLAN, EDIT, CLAIM, REPOST -> {}
       }
+    }
+    // A tick may come in slices, and the newcomers of each must sleep too.
+    if (to > from && batch.position(picks.change(from)) <= allAsleepAt) {
+      new Sleeps(store, judge, summaries).applyToAll();
+      departures = true;
     }
     if ((departures && store.isWasteful())
         || (judge.sleeps + judge.wakes > moves && store.hasOverslept())) {
       compact();
     }
+  }
+
+  private boolean applyRoll(RecordBatch batch, int pick) {
+    Roll roll = Roll.read(batch.array(pick), batch.offset(pick), batch.length(pick));
+    if (roll.subscriptions().length == 0) {
+      int tick = 0;
+      while (batch.tickLimit(tick) <= pick) {
+        tick++;
+      }
+      allAsleepAt = batch.tickEnd(tick);
+    }
+    return new Sleeps(store, judge, summaries).apply(batch.position(pick), roll);
   }
 
   private void push(RecordBatch batch, Picks picks, int fromPost, int toPost, RecordKind kind) {
@@ -297,15 +312,31 @@ public final class Engine {
    * followed by its latest revision, which may be from past the position.
    */
   public void adopt(RecordBatch subscribes, long position) {
+    adopt(subscribes, position, /* asleep= */ false);
+  }
+
+  /**
+   * The same for much less, but the state is that of other copies only from a {@linkplain
+   * Roll#sleepAll sleep of all} on.
+   */
+  public void adoptAsleep(RecordBatch subscribes, long position) {
+    adopt(subscribes, position, /* asleep= */ true);
+  }
+
+  private void adopt(RecordBatch subscribes, long position, boolean asleep) {
     lastPosition = position;
     for (int i = 0; i < subscribes.size(); i++) {
       if (subscribes.kind(i) == RecordKind.REVISE) {
         new Revisions(store, judge, summaries).adopt(subscribes, i, position);
         continue;
       }
-      int record = store.add(subscribes, i);
-      if (Subscriptions.has(page(record), Arena.at(record), Subscriptions.SPARED)) {
-        judge.reaches.awaitFill(page(record), Arena.at(record), position);
+      if (asleep && Store.hasSpares(subscribes.array(i), subscribes.offset(i))) {
+        new Sleeps(store, judge, summaries).adopt(subscribes, i, position);
+      } else {
+        int record = store.add(subscribes, i);
+        if (Subscriptions.has(page(record), Arena.at(record), Subscriptions.SPARED)) {
+          judge.reaches.awaitFill(page(record), Arena.at(record), position);
+        }
       }
       subscribes.keep(i);
     }

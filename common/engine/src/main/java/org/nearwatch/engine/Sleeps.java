@@ -1,5 +1,7 @@
 package org.nearwatch.engine;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Roll;
@@ -30,6 +32,34 @@ record Sleeps(Store store, Judge judge, Summaries summaries) {
       }
     }
     return judge.sleeps > before;
+  }
+
+  /** Leaves no trace of use, since a copy that joins here knows of none. */
+  void applyToAll() {
+    LongList awake = new LongArrayList();
+    store.subscriptions.forEach(
+        record -> {
+          byte[] page = store.subscriptions.arena.page(record);
+          int at = Arena.at(record);
+          if (Subscriptions.has(page, at, Subscriptions.SPARED)) {
+            Spares.setUsedAt(page, at, 0);
+            if (!Subscriptions.isAsleep(page, at)) {
+              awake.add(Subscriptions.position(page, at));
+            }
+          }
+        });
+    var _ = apply(0, Roll.sleep(0, 0, awake.toLongArray()));
+  }
+
+  /** Adds the subscribe that a batch has at {@code i}, which has a k, as asleep from a position. */
+  void adopt(RecordBatch batch, int i, long position) {
+    int sleeper = store.addUnlisted(batch, i);
+    byte[] page = store.subscriptions.arena.page(sleeper);
+    int at = Arena.at(sleeper);
+    Subscriptions.set(page, at, Subscriptions.SHORT, true);
+    Spares.setLostAt(page, at, position);
+    Subscriptions.cut(page, at, 0, 0, 0);
+    judge.reaches.enrol(page, at);
   }
 
   private void sleep(int record, byte[] page, int at) {

@@ -111,6 +111,15 @@ final class Store {
    * record.
    */
   int add(RecordBatch batch, int i) {
+    return make(batch, i, (shape, vector, at, words) -> add(shape, vector, at, words, batch));
+  }
+
+  /** The same for one with spares, as if it were then {@linkplain #unlist unlisted}. */
+  int addUnlisted(RecordBatch batch, int i) {
+    return make(batch, i, this::addUnlisted);
+  }
+
+  private static int make(RecordBatch batch, int i, Maker maker) {
     byte[] data = batch.array(i);
     int offset = Revision.searchAt(data, batch.offset(i));
     SubscriptionKey key =
@@ -124,7 +133,7 @@ final class Store {
             from,
             fields == 0 ? from : Records.keywordsTo(data, offset),
             Records.wordsTo(data, offset));
-    return add(shape(data, offset, key, fields), batch.vectors(), 3 * i, words, batch);
+    return maker.make(shape(data, offset, key, fields), batch.vectors(), 3 * i, words);
   }
 
   /** Where a subscription's words lie. Its keywords come first. */
@@ -169,24 +178,25 @@ final class Store {
 
   /** Puts a record with no terms and an empty list in the place of one with spares. */
   int unlist(int record) {
-    return remake(
-        record,
-        (shape, vector, words) -> {
-          int made = subscriptions.add(shape, vector, 0, 0, words.to);
-          Subscriptions.spell(
-              subscriptions.arena.page(made), Arena.at(made), words.data, 0, words.to);
-          countIfAsleep(made, 1);
-          return made;
-        });
+    return remake(record, this::addUnlisted);
+  }
+
+  private int addUnlisted(Subscriptions.Shape shape, double[] vector, int vectorAt, Words words) {
+    int length = words.to - words.from;
+    int made = subscriptions.add(shape, vector, vectorAt, 0, length);
+    Subscriptions.spell(
+        subscriptions.arena.page(made), Arena.at(made), words.data, words.from, length);
+    countIfAsleep(made, 1);
+    return made;
   }
 
   /** Gives such a record its terms again. */
   int relist(int record, RecordBatch batch) {
-    return remake(record, (shape, vector, words) -> add(shape, vector, 0, words, batch));
+    return remake(record, (shape, vector, at, words) -> add(shape, vector, at, words, batch));
   }
 
   private interface Maker {
-    int make(Subscriptions.Shape shape, double[] vector, Words words);
+    int make(Subscriptions.Shape shape, double[] vector, int vectorAt, Words words);
   }
 
   /** The new record is short, and has the old one's watchers and dates. */
@@ -210,7 +220,7 @@ final class Store {
     long lostAt = Spares.lostAt(page, at);
     long usedAt = Spares.usedAt(page, at);
     remove(record);
-    int made = maker.make(shape, vector, new Words(words, 0, keywordsTo, words.length));
+    int made = maker.make(shape, vector, 0, new Words(words, 0, keywordsTo, words.length));
     page = subscriptions.arena.page(made);
     Subscriptions.set(page, Arena.at(made), flags, true);
     Spares.setLostAt(page, Arena.at(made), lostAt);
@@ -234,6 +244,12 @@ final class Store {
     }
     filters.add(record);
     sieve.filed(record);
+  }
+
+  static boolean hasSpares(byte[] subscribe, int at) {
+    return Records.k(subscribe, at) > 0
+        && Records.hasFacts(subscribe, at)
+        && SubscribeFacts.of(subscribe, at).spares() > 0;
   }
 
   private static Subscriptions.Shape shape(byte[] data, int at, SubscriptionKey key, int fields) {

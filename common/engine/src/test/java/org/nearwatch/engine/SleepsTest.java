@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Roll;
 import org.nearwatch.core.record.Terms;
 import org.nearwatch.core.record.Widen;
@@ -69,6 +70,45 @@ class SleepsTest {
 
     sleep(kept);
     assertThat(hand.view(subscription).isAsleep()).isTrue();
+  }
+
+  @Test
+  void aSleepOfAllAlsoTakesTheLaterNewcomersOfItsTick() {
+    long kept = hand.play(Roll.keep(0, subscription).toRecord());
+    var batch = new RecordBatch();
+    batch.add(kept + 1, Roll.sleepAll(0).toRecord());
+    batch.add(kept + 2, Hand.search("a"));
+    batch.endTick(kept + 2);
+    batch.add(kept + 3, Hand.search("a"));
+    batch.endTick(kept + 3);
+    hand.engine.apply(batch);
+
+    assertThat(hand.view(subscription).isAsleep()).isTrue();
+    assertThat(hand.view(kept + 2).isAsleep()).isTrue();
+    assertThat(hand.view(kept + 3).isAsleep()).isFalse();
+  }
+
+  /** A revision keeps the date of the last use, which only one of the two could know. */
+  @Test
+  void aCopyThatJoinsAtASleepOfAllIsEqualToOneThatWasThere() {
+    long kept = hand.play(Roll.keep(0, subscription).toRecord());
+    Engine joined = new Engine();
+    var batch = new RecordBatch();
+    batch.add(subscription, Hand.search("a\nb c"));
+    joined.adoptAsleep(batch, kept);
+    assertThat(joined.termCount()).isZero();
+
+    long asleep = hand.play(Roll.sleepAll(0).toRecord());
+    batch.clear();
+    batch.add(asleep, Roll.sleepAll(0).toRecord());
+    joined.apply(batch);
+
+    assertThat(hand.view(subscription).usedAt()).isZero();
+    assertThat(joined.subscribeOf(subscription)).isEqualTo(hand.engine.subscribeOf(subscription));
+    hand.engine = joined;
+    hand.reload();
+    hand.fill(subscription, wake(), first, 10);
+    assertThat(hand.result(subscription)).containsExactly(first);
   }
 
   @Test

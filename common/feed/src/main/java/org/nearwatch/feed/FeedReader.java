@@ -105,6 +105,12 @@ public final class FeedReader {
     return new FeedReader(env, sources, after, listener, ReadProtocol.OUTLINES);
   }
 
+  /** The same for each tick's {@link Tick#searches searches}. */
+  public static FeedReader ofSearches(
+      Env env, List<Address> sources, long after, Listener listener) {
+    return new FeedReader(env, sources, after, listener, ReadProtocol.SEARCHES);
+  }
+
   private FeedReader(
       Env env, List<Address> sources, long after, Listener listener, Format service) {
     this.service = service;
@@ -346,7 +352,7 @@ public final class FeedReader {
     /** Malformed bytes must surface here, where they close the link and not the node. */
     private void checkTicks(WireReader in) {
       do {
-        ReadProtocol.check(Tick.read(in), service.equals(ReadProtocol.OUTLINES));
+        ReadProtocol.check(Tick.read(in), !service.equals(ReadProtocol.SERVICE));
       } while (in.hasMore());
     }
 

@@ -24,6 +24,9 @@ public final class ReadProtocol {
   /** The same, with each tick's {@code outline} in its place. */
   public static final Format OUTLINES = new Format("feed-outline", 3);
 
+  /** The same, with each tick's {@code searches}. It is used from {@code Roll.ALL_LEVEL} on. */
+  public static final Format SEARCHES = new Format("feed-searches", 1);
+
   /**
    * For a {@link TickFetcher}. It sends the end of the tick that it wants. The reply repeats that
    * after its kind, and {@code TICKS} then has the one tick.
@@ -42,15 +45,15 @@ public final class ReadProtocol {
 
   private ReadProtocol() {}
 
-  /** Throws {@code MalformedException} unless every record is sound, or empty in an outline. */
-  static void check(Tick tick, boolean outline) {
+  /** Throws {@code MalformedException} unless every record is sound, or was cut out. */
+  static void check(Tick tick, boolean isCut) {
     if (tick.isPlan()) {
       var _ = PlanChange.of(tick);
       return;
     }
     tick.forEach(
         (_, data, at, length) -> {
-          if (length > 0 || !outline) {
+          if (length > 0 || !isCut) {
             Records.check(data, at, length);
           }
         });

@@ -269,12 +269,13 @@ public final class StoreClient {
     }
   }
 
-  /** A page of one shard's live subscribes in an extent, as of its last position or later. */
-  public void pins(int shard, Extent extent, Pins.Cursor after, Reply<Pins> reply) {
+  /** A page of one shard's live subscribes in an extent, as of a position or later. */
+  public void pins(
+      int shard, Extent extent, Pins.Cursor after, long leastPosition, Reply<Pins> reply) {
     WireWriter ask = new WireWriter().u8(Call.PINS.ordinal());
     extent.write(ask);
     after.write(ask);
-    asker.ask(shard, extent.positions().most(), ask, Pins::read, reply);
+    asker.ask(shard, leastPosition, ask, Pins::read, reply);
   }
 
   /** Answers with a position once every shard has a copy that has reached it. */

@@ -2,6 +2,7 @@ package org.nearwatch.log;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.LinkHandler;
@@ -27,8 +28,9 @@ public final class FeedServer {
   private final Loop loop;
   private final TickSource source;
   private final List<Cursor> cursors = new ArrayList<>();
-  private final WireWriter whole = new WireWriter();
-  private final WireWriter outline = new WireWriter();
+  private final View whole = new View(UnaryOperator.identity());
+  private final View outlines = new View(Tick::outline);
+  private final View searches = new View(Tick::searches);
   private final TickServer singleTicks;
   private long bytesSent;
   private boolean reluctant;
@@ -36,8 +38,9 @@ public final class FeedServer {
   public FeedServer(Env env, TickSource source) {
     this.loop = env.loop();
     this.source = source;
-    env.network().serve(ReadProtocol.SERVICE, link -> new Cursor(link, false));
-    env.network().serve(ReadProtocol.OUTLINES, link -> new Cursor(link, true));
+    env.network().serve(ReadProtocol.SERVICE, link -> new Cursor(link, whole));
+    env.network().serve(ReadProtocol.OUTLINES, link -> new Cursor(link, outlines));
+    env.network().serve(ReadProtocol.SEARCHES, link -> new Cursor(link, searches));
     singleTicks = new TickServer(env, source);
   }
 
@@ -47,8 +50,9 @@ public final class FeedServer {
    */
   public void publish(Tick tick) {
     singleTicks.remember(tick);
-    whole.clear();
-    outline.clear();
+    whole.newest.clear();
+    outlines.newest.clear();
+    searches.newest.clear();
     for (Cursor cursor : List.copyOf(cursors)) {
       if (cursor.after == FeedReader.NEWEST) {
         cursor.after = tick.startPosition();
@@ -57,7 +61,7 @@ public final class FeedServer {
         cursor.catchUp();
         continue;
       }
-      WireWriter message = cursor.outlines ? outline : whole;
+      WireWriter message = cursor.view.newest;
       if (message.size() == 0) {
         cursor.write(tick, message.u8(Reply.TICKS.ordinal()));
       }
@@ -90,21 +94,28 @@ public final class FeedServer {
     return bytesSent + singleTicks.bytesSent();
   }
 
+  /** What some readers are sent of each tick, and their message of the one being published. */
+  private record View(UnaryOperator<Tick> cut, WireWriter newest) {
+    View(UnaryOperator<Tick> cut) {
+      this(cut, new WireWriter());
+    }
+  }
+
   private final class Cursor implements LinkHandler {
-    final boolean outlines;
+    final View view;
     private final Link link;
     private boolean started;
     private boolean reading;
     private long after;
     private long untakenBytes;
 
-    Cursor(Link link, boolean outlines) {
+    Cursor(Link link, View view) {
       this.link = link;
-      this.outlines = outlines;
+      this.view = view;
     }
 
     void write(Tick tick, WireWriter out) {
-      (outlines ? tick.outline() : tick).write(out);
+      view.cut.apply(tick).write(out);
     }
 
     @Override
@@ -169,8 +180,9 @@ public final class FeedServer {
         refuse(source.holeEndAfter(after) > 0 ? Reply.HOLE : Reply.ELSEWHERE);
         return;
       }
+      boolean isWhole = view.equals(whole);
       int bytes =
-          ticks.stream().mapToInt(tick -> (outlines ? tick.count() : tick.length()) + 56).sum();
+          ticks.stream().mapToInt(tick -> (isWhole ? tick.length() : tick.count()) + 56).sum();
       WireWriter out = new WireWriter(bytes);
       out.u8(Reply.TICKS.ordinal());
       ticks.forEach(tick -> write(tick, out));

@@ -91,7 +91,7 @@ final class Reconciler implements GroupFetcher.Listener, Handover.Listener, Recl
     this.copies = copies;
     this.matching = matching;
     fetcher = new GroupFetcher(env, logs, self.name(), storage, this);
-    rebuilder = new Rebuilder(env, logs, matching, this::onRebuilt);
+    rebuilder = new Rebuilder(env, logs, self.name(), matching, this::onRebuilt);
     forebears =
         new Forebears(
             self.name(), copies, copy -> matching.isOverdue(copy) || matching.lingers(copy));

@@ -580,11 +580,13 @@ class LastingDamageTest {
     List<Stored> subscribes = new ArrayList<>();
     var lanes =
         rig.plan().groups().values().stream()
-            .flatMap(group -> Extent.of(rig.plan(), group).stream())
+            .flatMap(group -> Extent.of(rig.plan(), group, group.bornAt()).stream())
             .map(Extent::lane);
     for (int lane : lanes.distinct().toList()) {
       var extent = new Extent(lane, all, all, new Extent.Range(0, rig.committed));
-      Rig.Heard<Pins> page = rig.call(to -> rig.client.pins(0, extent, Pins.Cursor.START, to));
+      Rig.Heard<Pins> page =
+          rig.call(
+              to -> rig.client.pins(0, extent, Pins.Cursor.START, extent.positions().most(), to));
       if (page.answer == null) {
         return null;
       }

@@ -34,7 +34,8 @@ record Cue(int waitMillis, String service, int peer, byte[] message) {
           "feed-tick",
           "nearwatch-changes",
           "nearwatch-store",
-          "nearwatch-shard-digests");
+          "nearwatch-shard-digests",
+          "feed-searches");
 
   static Cue read(byte[] part) {
     byte[] bytes = Arrays.copyOf(part, Math.max(3, part.length));

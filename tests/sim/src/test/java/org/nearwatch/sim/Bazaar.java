@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -50,6 +51,11 @@ final class Bazaar {
 
   /** The seed decides the numbers of nodes. */
   Bazaar(long seed, UnaryOperator<Settings> changed) {
+    this(seed, changed, _ -> {});
+  }
+
+  /** {@code first} has the cluster before it has run. */
+  Bazaar(long seed, UnaryOperator<Settings> changed, Consumer<Cluster> first) {
     world = new SimWorld(seed);
     Dice dice = new Dice(world.random().split());
     Trace trace = new Trace(world);
@@ -61,6 +67,7 @@ final class Bazaar {
                 .with(Setting.CHECKPOINT_MILLIS, 500)
                 .with(Setting.DISK_RESERVE_BYTES, Cluster.DISK_RESERVE_BYTES));
     cluster = new Cluster(world, dice.split(), _ -> settings, Offering.STORE);
+    first.accept(cluster);
     feed = new Feed(cluster, trace);
     readers = new Readers(cluster, feed, trace, dice.split(), List.of());
     recovery = new Recovery(cluster, feed, readers, List.of());

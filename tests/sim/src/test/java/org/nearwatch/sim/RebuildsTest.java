@@ -11,7 +11,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,6 +26,7 @@ import org.nearwatch.core.io.Link;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Roll;
 import org.nearwatch.delivery.ReadOutcome;
 import org.nearwatch.delivery.Watching;
 import org.nearwatch.delivery.client.WatchStream;
@@ -55,7 +58,12 @@ class RebuildsTest {
 
   /** One subscription and its lamps, which the log has trimmed. */
   private void begin(UnaryOperator<Settings> changed) {
-    bazaar = new Bazaar(settings -> changed.apply(settings.with(Setting.RETENTION_BYTES, 0)));
+    begin(changed, _ -> {});
+  }
+
+  private void begin(UnaryOperator<Settings> changed, Consumer<Cluster> first) {
+    bazaar =
+        new Bazaar(1, settings -> changed.apply(settings.with(Setting.RETENTION_BYTES, 0)), first);
     cluster = bazaar.cluster;
     bazaar.feed.onStep(
         step -> {
@@ -75,6 +83,13 @@ class RebuildsTest {
 
   private List<NodeSpec> matchers() {
     return cluster.all(Role.MATCHER);
+  }
+
+  /** The sum of a figure over the matchers as they run now. */
+  private double held(String figure) {
+    return matchers().stream()
+        .mapToDouble(each -> cluster.status(each).figures().get(figure))
+        .sum();
   }
 
   private void kill(List<NodeSpec> nodes) {
@@ -150,6 +165,44 @@ class RebuildsTest {
 
     bazaar.await("the result", () -> sink.progress() >= end);
     assertThat(bazaar.world.nowMillis() - began).isLessThan(3000);
+  }
+
+  @Test
+  void aGroupJoinsAtThePresentAndDrawsNoPostsUntilItIsWatched() {
+    begin(settings -> settings.with(Setting.AWAKE_SECONDS, 600));
+    rebuildWithoutTheStore();
+    Subscription meanwhile = bazaar.subscribe(false);
+    long near = bazaar.write(each(6, 50, Bazaar::lamp)).getFirst();
+    bazaar.write(each(2, 5, Bazaar::withdrawal));
+
+    bazaar.heal();
+
+    assertThat(held("subscriptions_asleep")).isEqualTo(held("subscriptions"));
+    assertThat(held("candidates_total")).isZero();
+    assertThat(bazaar.result(nearest)).containsExactly(near);
+    assertThat(bazaar.result(meanwhile)).containsExactly(near);
+  }
+
+  /** The older release cannot read a sleep of all. */
+  @Test
+  void aGroupComesBackBeforeAnUpgradeIsFinalized() {
+    begin(
+        UnaryOperator.identity(),
+        fresh -> {
+          NodeSpec older = fresh.all(Role.ROUTER).getFirst();
+          fresh.machine(older).kill();
+          fresh.machine(older).install(Roll.ALL_LEVEL - 1, Assertions::fail);
+          fresh.start(older);
+        });
+    assertThat(bazaar.feed.plan().level()).isLessThan(Roll.ALL_LEVEL);
+    Subscription leaver = bazaar.subscribe(true);
+    rebuildWithoutTheStore();
+    unsubscribe(leaver);
+
+    bazaar.heal();
+
+    assertThat(held("subscriptions")).isEqualTo(bazaar.holders(nearest).size());
+    assertThat(bazaar.result(nearest)).containsExactly(lamps.getFirst());
   }
 
   @Test
@@ -232,10 +285,7 @@ class RebuildsTest {
     bazaar.heal();
 
     bazaar.feed.standing().forEach(each -> assertThat(bazaar.result(each)).hasSize(1));
-    assertThat(
-            matchers().stream()
-                .mapToDouble(each -> cluster.status(each).figures().get("subscriptions"))
-                .sum())
+    assertThat(held("subscriptions"))
         .isEqualTo(
             bazaar.feed.standing().stream().mapToInt(each -> bazaar.holders(each).size()).sum());
   }
@@ -277,7 +327,7 @@ class RebuildsTest {
     assertThat(bazaar.result(newcomer)).hasSize(1);
   }
 
-  /** The second reads the store much later, and must come to the same with the first's fills. */
+  /** The second reads the store much later, and costs the group one more wake. */
   @Test
   void trapCopiesThatReadTheStoreAtDifferentTimesAgree() {
     beginAllAwake();
@@ -300,7 +350,7 @@ class RebuildsTest {
     bazaar.world.runFor(15_000);
 
     assertThat(bazaar.result(nearest)).containsExactly(lamps.get(2));
-    assertThat(cluster.total("fills_total")).isEqualTo(fills);
+    assertThat(cluster.total("fills_total")).isEqualTo(fills + 1);
     assertThat(group().id()).isEqualTo(id);
   }
 

@@ -32,14 +32,14 @@ public record Extent(int lane, Range latE7, Range lonE7, Range positions) {
   }
 
   /**
-   * At most one for each lane, which together have all of a group's keys from before its birth.
-   * Where a split goes by keyword or by hash, they have other groups' keys too.
+   * At most one for each lane, which together have all of a group's keys through a position. Where
+   * a split goes by keyword or by hash, they have other groups' keys too.
    */
-  public static List<Extent> of(Plan plan, Group group) {
+  public static List<Extent> of(Plan plan, Group group, long through) {
     List<Branch> lanes = plan.wholeLanes();
     List<Extent> extents = new ArrayList<>();
     for (int lane = 0; lane < lanes.size(); lane++) {
-      Extent all = new Extent(lane, ANY_INT, ANY_INT, new Range(0, group.bornAt()));
+      Extent all = new Extent(lane, ANY_INT, ANY_INT, new Range(0, through));
       Extent found = all.narrowedTo(group.id(), lanes.get(lane));
       if (found != null) {
         extents.add(found);

@@ -382,7 +382,9 @@ public final class Records {
           case REMOVE -> isWorded(data, at, length) && Removal.isSound(data, at, length);
           case WIDEN -> !Widen.read(data, at, length).entries().isEmpty();
           case FILL -> !Fill.read(data, at, length).entries().isEmpty();
-          case SLEEP, KEEP -> Roll.read(data, at, length).subscriptions().length > 0;
+          case SLEEP, KEEP ->
+              Roll.read(data, at, length).subscriptions().length > 0
+                  || RecordKind.SLEEP.isAt(data, at);
           case NOTE -> length == 1 || Renewal.is(data, at, length);
           case PLAN, EDIT, CLAIM, REPOST -> false;
         };

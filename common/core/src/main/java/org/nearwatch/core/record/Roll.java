@@ -10,11 +10,25 @@ import org.nearwatch.core.wire.WireWriter;
  * with a store. A {@link RecordKind#KEEP} says that they are in use. A {@link RecordKind#SLEEP}
  * puts them to sleep, but for those that a keep or a wake has named after {@code idleAt}.
  *
+ * <p>From {@link #ALL_LEVEL} a sleep may name nobody. Then the whole group is asleep at the end of
+ * its tick, so the group's state there depends on no post.
+ *
  * <pre>
  *   kind  group:4  idleAt  count  position ...
  * </pre>
  */
 public record Roll(RecordKind kind, int group, long idleAt, long[] subscriptions) {
+  public static final int ALL_LEVEL = 4;
+
+  public static Roll sleepAll(int group) {
+    return sleep(group, 0);
+  }
+
+  /** Whether a record, of any kind, puts its whole group to sleep. */
+  public static boolean isSleepAll(byte[] data, int at, int length) {
+    return RecordKind.SLEEP.isAt(data, at) && read(data, at, length).subscriptions.length == 0;
+  }
+
   public static Roll keep(int group, long... subscriptions) {
     return new Roll(RecordKind.KEEP, group, 0, subscriptions);
   }

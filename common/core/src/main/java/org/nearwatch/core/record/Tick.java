@@ -117,34 +117,42 @@ public record Tick(
    * record is empty. The checksums are still the whole tick's.
    */
   public Tick outline() {
+    return cutTo(
+        (bytes, at, size) ->
+            switch (RecordKind.of(bytes, at)) {
+              case SUBSCRIBE, REVISE ->
+                  Records.bringsKeywords(bytes, at)
+                      ? Records.bodyFrom(bytes, Revision.searchAt(bytes, at)) - at
+                      : 0;
+              case WIDEN, RESPELL -> size;
+              case POST, REMOVE, UNSUBSCRIBE, FILL, SLEEP, KEEP, NOTE, PLAN, EDIT, CLAIM, REPOST ->
+                  0;
+            });
+  }
+
+  /**
+   * The same with what a group needs to come to where it is {@linkplain Roll#sleepAll all asleep}:
+   * those sleeps, and the records that make, change or end a subscription.
+   */
+  public Tick searches() {
+    return cutTo(
+        (bytes, at, size) ->
+            RecordKind.of(bytes, at).audience() == RecordKind.Audience.SUBSCRIPTION
+                    || Roll.isSleepAll(bytes, at, size)
+                ? size
+                : 0);
+  }
+
+  private interface Cut {
+    int keptBytes(byte[] data, int at, int length);
+  }
+
+  private Tick cutTo(Cut cut) {
     if (isHeartbeat() || isPlan()) {
       return this;
     }
     WireWriter out = new WireWriter(2 * count);
-    forEach(
-        (_, bytes, at, size) -> {
-          int kept =
-              switch (RecordKind.of(bytes, at)) {
-                case SUBSCRIBE, REVISE ->
-                    Records.bringsKeywords(bytes, at)
-                        ? Records.bodyFrom(bytes, Revision.searchAt(bytes, at)) - at
-                        : 0;
-                case WIDEN, RESPELL -> size;
-                case POST,
-                    REMOVE,
-                    UNSUBSCRIBE,
-                    FILL,
-                    SLEEP,
-                    KEEP,
-                    NOTE,
-                    PLAN,
-                    EDIT,
-                    CLAIM,
-                    REPOST ->
-                    0;
-              };
-          out.bytes(bytes, at, kept);
-        });
+    forEach((_, bytes, at, size) -> out.bytes(bytes, at, cut.keptBytes(bytes, at, size)));
     return new Tick(
         number,
         endPosition,

@@ -1,6 +1,7 @@
 package org.nearwatch.matcher.rebuild;
 
 import java.util.List;
+import java.util.function.ObjLongConsumer;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Extent;
@@ -10,7 +11,6 @@ import org.nearwatch.core.record.Phrases;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
-import org.nearwatch.engine.Engine;
 import org.nearwatch.storage.Pins;
 import org.nearwatch.storage.StoreClient;
 import org.nearwatch.storage.Stored;
@@ -18,10 +18,11 @@ import org.nearwatch.storage.Stored;
 /**
  * Gives an engine the subscriptions with which a rebuilt group begins, from all shards at once.
  *
- * <p>The store answers about its present, which is at or past the group's birth. So each subscribe
- * that it gives was live at the birth, and any that it leaves out has ended by {@link #exactAt}. It
- * may have a later version than at the birth, but begins again at that one's revision.
- * Subscriptions do not affect each other, so all copies are equal from there on.
+ * <p>It takes those that were made through a <em>start</em>, and the store answers about its
+ * present, which is at or past that. So each subscribe that it gives was live at the start, and any
+ * that it leaves out has ended by {@link #exactAt}. It may have a later version than at the start,
+ * but begins again at that one's revision. Subscriptions do not affect each other, so all copies
+ * are equal from there on.
  */
 final class Adoption {
   /** A page is asked for again after this long. */
@@ -34,25 +35,37 @@ final class Adoption {
   private final RebuildHost host;
   private final Plan plan;
   private final Group group;
-  private final Engine engine;
+  private final long start;
+  private final ObjLongConsumer<RecordBatch> engine;
   private final Runnable progressed;
   private final List<Extent> extents;
   private int shardsLeft;
   private long exactAt;
   private boolean closed;
 
-  /** {@code progressed} is run after each page. */
-  Adoption(Env env, RebuildHost host, Plan plan, Group group, Engine engine, Runnable progressed) {
+  /**
+   * For each page, {@code engine} is given its subscribes and the start, and then {@code
+   * progressed} is run.
+   */
+  Adoption(
+      Env env,
+      RebuildHost host,
+      Plan plan,
+      Group group,
+      long start,
+      ObjLongConsumer<RecordBatch> engine,
+      Runnable progressed) {
     loop = env.loop();
     store = host.newStoreClient(PATIENCE_MILLIS);
     store.onPlan(plan);
     this.host = host;
     this.plan = plan;
     this.group = group;
+    this.start = start;
     this.engine = engine;
     this.progressed = progressed;
-    extents = Extent.of(plan, group);
-    exactAt = group.bornAt();
+    extents = Extent.of(plan, group, start);
+    exactAt = start;
     shardsLeft = extents.isEmpty() ? 0 : plan.shards().size();
     for (int shard = 0; shard < shardsLeft; shard++) {
       new Scan(shard).ask();
@@ -90,7 +103,7 @@ final class Adoption {
         batch.add(each.position(), each.record());
       }
     }
-    engine.adopt(batch, group.bornAt());
+    engine.accept(batch, start);
     host.storeBodies(batch);
   }
 
@@ -111,7 +124,7 @@ final class Adoption {
       if (host.isHeld()) {
         loop.schedule(Rebuilder.DISK_POLL_MILLIS, this::ask);
       } else {
-        store.pins(shard, extents.get(extent), cursor, this);
+        store.pins(shard, extents.get(extent), cursor, start, this);
       }
     }
 

@@ -24,6 +24,7 @@ import org.nearwatch.core.record.Phrases;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Roll;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.record.WholeTick;
@@ -48,14 +49,15 @@ import org.slf4j.LoggerFactory;
  * <p>A group that takes a lost one's place may also have {@code Seeds} of older subscriptions.
  *
  * <p>With a store, only groups without parents are made here, and their origin is their birth. One
- * that is {@link Group#rebuilt} first gets its subscriptions by an {@link Adoption}. Its pass goes
- * on to where that is exact, so no router, reader or peer meets a state that lacks a subscription.
+ * that is {@link Group#rebuilt} is left to the {@link Joiner}. Below {@link Roll#ALL_LEVEL} it
+ * instead gets its subscriptions awake, by an {@link Adoption}, and a pass up to where that is
+ * exact. So no router, reader or peer meets a state that lacks a subscription.
  */
 public final class Rebuilder {
   private static final Logger LOG = LoggerFactory.getLogger(Rebuilder.class);
 
   /** "Trimmed" may be the word of one log node, while another that has more is down. */
-  private static final long RETRY_MILLIS = 5000;
+  static final long RETRY_MILLIS = 5000;
 
   /** How often a pass that waits for the disk looks whether it may go on. */
   static final long DISK_POLL_MILLIS = 50;
@@ -69,6 +71,7 @@ public final class Rebuilder {
   private final List<Address> logs;
   private final RebuildHost host;
   private final Listener listener;
+  private final Joiner joiner;
   private final SortedMap<Integer, Part> waiting = new TreeMap<>();
   private final SortedMap<Long, Pass> passesByOrigin = new TreeMap<>();
   private final Map<Long, Long> retryAtMillisByOrigin = new HashMap<>();
@@ -81,17 +84,19 @@ public final class Rebuilder {
   private Collection<Integer> wanted = List.of();
   private long rebuiltCount;
 
-  public Rebuilder(Env env, List<Address> logs, RebuildHost host, Listener listener) {
+  public Rebuilder(Env env, List<Address> logs, String self, RebuildHost host, Listener listener) {
     this.env = env;
     this.logs = logs;
     this.host = host;
     this.listener = listener;
+    joiner = new Joiner(env, logs, self, host, this::handOver);
   }
 
   /** Drops the work for any group but these, which the plan gives to this matcher. */
   public void keepOnly(Plan latest, Collection<Integer> groups) {
     plan = latest;
     wanted = groups;
+    joiner.keepOnly(latest, groups);
     waiting.keySet().retainAll(groups);
     adopting.keySet().retainAll(groups);
     reviewAdoption();
@@ -110,6 +115,10 @@ public final class Rebuilder {
 
   /** Tries to rebuild one of those groups. Ask again for as long as it has no other source. */
   public void ask(Group group, List<Seed> seeds) {
+    if (joins(group)) {
+      joiner.ask(group);
+      return;
+    }
     if (!wants(group)) {
       return;
     }
@@ -124,6 +133,16 @@ public final class Rebuilder {
     }
   }
 
+  /** One that was begun before the level rose ends as it began. */
+  private boolean joins(Group group) {
+    return group.rebuilt()
+        && plan.level() >= Roll.ALL_LEVEL
+        && wanted.contains(group.id())
+        && !adopting.containsKey(group.id())
+        && !waiting.containsKey(group.id())
+        && passesByOrigin.values().stream().noneMatch(pass -> pass.parts.containsKey(group.id()));
+  }
+
   private void awaitPass(Part part) {
     waiting.put(part.group().id(), part);
     passesByOrigin.computeIfAbsent(origin(part.group()), Pass::new);
@@ -134,7 +153,15 @@ public final class Rebuilder {
     while (adoption != null || !adopting.isEmpty()) {
       if (adoption == null) {
         Part next = adopting.firstEntry().getValue();
-        adoption = new Adoption(env, host, plan, next.group(), next.engine(), this::reviewAdoption);
+        adoption =
+            new Adoption(
+                env,
+                host,
+                plan,
+                next.group(),
+                next.group().bornAt(),
+                next.engine()::adopt,
+                this::reviewAdoption);
       }
       Part part = adopting.get(adoption.group());
       if (part != null && host.spareBytes() < 0) {
@@ -174,7 +201,7 @@ public final class Rebuilder {
 
   /** The groups that wait for the store or are being given the feed, and how far each has come. */
   public SortedMap<Integer, Long> underWay() {
-    SortedMap<Integer, Long> positions = new TreeMap<>();
+    SortedMap<Integer, Long> positions = joiner.underWay();
     adopting.forEach((group, part) -> positions.put(group, part.group().bornAt()));
     for (Pass pass : passesByOrigin.values()) {
       pass.parts.keySet().forEach(group -> positions.put(group, pass.position));
@@ -187,8 +214,7 @@ public final class Rebuilder {
     return passesByOrigin.values().stream()
         .filter(pass -> !pass.parts.isEmpty())
         .mapToLong(pass -> pass.origin)
-        .min()
-        .orElse(Long.MAX_VALUE);
+        .reduce(joiner.floor(), Math::min);
   }
 
   /** The bodies that its engines name. It holds the loop, but rebuilds are rare. */
@@ -207,10 +233,23 @@ public final class Rebuilder {
   }
 
   private Stream<Engine> engines() {
-    return Stream.concat(
-            Stream.of(adopting, waiting), passesByOrigin.values().stream().map(pass -> pass.parts))
-        .flatMap(parts -> parts.values().stream())
-        .flatMap(Part::engines);
+    Stream<Part> all =
+        Stream.concat(
+                Stream.of(adopting, waiting),
+                passesByOrigin.values().stream().map(pass -> pass.parts))
+            .flatMap(parts -> parts.values().stream());
+    return Stream.concat(all.flatMap(Part::engines), joiner.engines());
+  }
+
+  private void handOver(Group group, Engine engine, long position) {
+    if (group.rebuilt()) {
+      LOG.info("took the {} subscriptions of group {} from the store", engine.size(), group.id());
+      rebuiltCount++;
+    } else if (origin(group) < group.bornAt()) {
+      LOG.info("rebuilt group {} from the feed after position {}", group.id(), origin(group));
+      rebuiltCount++;
+    }
+    listener.onRebuilt(group, engine, position);
   }
 
   /** How many groups have been rebuilt, but for those that were born empty. */
@@ -387,18 +426,7 @@ public final class Rebuilder {
 
     private void finish(Part part) {
       parts.remove(part.group().id());
-      if (part.group().rebuilt()) {
-        LOG.info(
-            "took the {} subscriptions of group {} from the store",
-            part.engine().size(),
-            part.group().id());
-        rebuiltCount++;
-      } else if (origin < part.group().bornAt()) {
-        LOG.info("rebuilt group {} from the feed after position {}", part.group().id(), origin);
-        rebuiltCount++;
-      }
-      listener.onRebuilt(
-          part.group(), part.engines().reduce(Engine::merge).orElseThrow(), part.through());
+      handOver(part.group(), part.engines().reduce(Engine::merge).orElseThrow(), part.through());
     }
 
     private void awaitDisk() {
