@@ -34,6 +34,8 @@ public final class FolderDisk implements Disk, Closeable {
   /** The JDK copies through a direct buffer as large as each call, and keeps it for the thread. */
   private static final int SLICE_BYTES = DiskFile.HUGE_PAGE_BYTES;
 
+  static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
+
   private final Path folder;
   private final FileStore store;
   private final FailedDeletes failedDeletes = new FailedDeletes();
@@ -238,6 +240,13 @@ public final class FolderDisk implements Disk, Closeable {
     }
 
     @Override
+    public void keepCached() {
+      if (IS_LINUX && readsThroughMap) {
+        CacheKeeper.ofProcess().add(channel);
+      }
+    }
+
+    @Override
     public boolean readIfCached(long offset, byte[] into, int length, BooleanSupplier isSound)
         throws IOException {
       MemorySegment whole = mapped;
@@ -262,7 +271,7 @@ public final class FolderDisk implements Disk, Closeable {
       if (whole == null) {
         mapping = Arena.ofShared();
         whole = mapInto(mapping);
-        if (System.getProperty("os.name").equals("Linux")) {
+        if (IS_LINUX) {
           Madvise.random(whole);
         }
         mapped = whole;

@@ -10,6 +10,8 @@ import java.lang.invoke.MethodHandle;
 final class Madvise {
   private static final int MADV_RANDOM = 1;
   private static final int MADV_WILLNEED = 3;
+  private static final int MADV_HUGEPAGE = 14;
+  private static final int MADV_POPULATE_READ = 22;
 
   /** Where pages are larger, most of that advice is refused, which does no harm. */
   private static final int PAGE_BYTES = 4096;
@@ -33,6 +35,16 @@ final class Madvise {
   static void willNeed(MemorySegment whole, long from, long to) {
     long page = from & -PAGE_BYTES;
     advise(whole.asSlice(page, to - page), MADV_WILLNEED);
+  }
+
+  /** Pages that are not cached are then read 2 MiB at a time, each into one huge page. */
+  static void hugePages(MemorySegment pages) {
+    advise(pages, MADV_HUGEPAGE);
+  }
+
+  /** As a read of each page, but one that fails raises no signal. It needs Linux 5.14. */
+  static void populate(MemorySegment pages) {
+    advise(pages, MADV_POPULATE_READ);
   }
 
   private static void advise(MemorySegment pages, int advice) {

@@ -26,8 +26,6 @@ final class MappedReadAhead implements ReadAhead {
   /** With fewer, a fetch seldom has two pages to wait for. A busy core makes far fewer slow. */
   private static final float COLD_SHARE = 0.25f;
 
-  private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
-
   /** Of the process's last few dozen fetches. A race only miscounts. */
   private static float slowShare;
 
@@ -58,7 +56,7 @@ final class MappedReadAhead implements ReadAhead {
     if (count == 0) {
       return;
     }
-    for (int i = 0; IS_LINUX && slowShare > COLD_SHARE && count > 1 && i < count; i++) {
+    for (int i = 0; FolderDisk.IS_LINUX && slowShare > COLD_SHARE && count > 1 && i < count; i++) {
       Madvise.willNeed(Objects.requireNonNull(maps[i]), starts[i], ends[i]);
     }
     long began = System.nanoTime();

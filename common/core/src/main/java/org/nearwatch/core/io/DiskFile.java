@@ -57,6 +57,12 @@ public interface DiskFile extends Closeable {
     return isSound.getAsBoolean();
   }
 
+  /**
+   * Asks that a file which no longer changes stay in memory while it is open, as far as there is
+   * room, even if nobody reads it for long. It does not block, and changes no outcome.
+   */
+  default void keepCached() {}
+
   /** Blocks. Prepares a file that no longer changes for {@link #readIfCached}. */
   default void keepAtHand() throws IOException {}
 

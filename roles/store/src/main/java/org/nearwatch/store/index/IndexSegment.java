@@ -131,6 +131,7 @@ final class IndexSegment extends Run {
     doubts = footer.hasMore() ? IndexDoubts.read(footer) : new IndexDoubts();
     doubtsIds = !doubts.of(Key.ID).docs().isEmpty();
     states = States.allLive(size);
+    handle.keepCached();
   }
 
   static int level(boolean hasRenewals, boolean hasDigests) {
