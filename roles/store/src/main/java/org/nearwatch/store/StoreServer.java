@@ -59,7 +59,7 @@ final class StoreServer implements LinkHandler {
   private static final int SEARCHES_PART = 32;
 
   /** So many asks are searched for at once, and one more of those that may take any time. */
-  private static final int SEARCHERS = 4;
+  private static final int SEARCHERS = 6;
 
   /** A turn that ends no step for so long is stuck, as on a disk that hangs. */
   private static final long TURN_MILLIS = 1000;
@@ -342,9 +342,9 @@ final class StoreServer implements LinkHandler {
       }
     }
 
-    /** A backlog leaves threads for the prompt, and cores for the feed. */
+    /** A backlog leaves threads for the prompt. */
     private int widthFor(Turn turn) {
-      return turn.mayWait() ? Math.ceilDiv(width, 2) : width;
+      return turn.mayWait() ? width - width / 3 : width;
     }
 
     private void beginTurn(Ask ask, List<Contents> contents) {

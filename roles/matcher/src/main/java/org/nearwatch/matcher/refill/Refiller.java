@@ -346,7 +346,8 @@ public final class Refiller {
       questions += asked.size();
       long bytes =
           copiesOfAQuestion * asked.stream().mapToLong(each -> each.subscribe().length).sum();
-      if (equals(awaited) || equals(waking)) {
+      // A backlog of wakes would keep reads and watched fills waiting in the store's queues.
+      if (equals(awaited) || (equals(waking) && !round.isFull())) {
         store.nearestPromptly(asked, round.leastPosition(), open(round, bytes, answers -> answers));
       } else {
         store.nearest(asked, round.leastPosition(), open(round, bytes, answers -> answers));
