@@ -52,6 +52,8 @@ import org.nearwatch.workload.WorkloadOptions;
  * </pre>
  */
 public final class QuestionBench {
+  static final Tidewell WORKLOAD = new Tidewell(WorkloadOptions.fullSize());
+
   private static final int SHARDS = 4;
   private static final int TAIL_POSTS = 30_000;
   private static final int[] SEGMENT_ENDS = {60, 76, 92, 96, 100};
@@ -60,7 +62,6 @@ public final class QuestionBench {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final StoreSizes sizes = StoreSizes.of(4L << 30, SHARDS);
-  private final Tidewell workload = new Tidewell(WorkloadOptions.fullSize());
   private final Disk disk;
   private final int saved;
   private final int posts;
@@ -130,8 +131,8 @@ public final class QuestionBench {
     return new SplittableRandom(position).nextInt(1000);
   }
 
-  private byte[] post(long position) {
-    GeneratedPost post = workload.post(position);
+  static byte[] post(long position) {
+    GeneratedPost post = WORKLOAD.post(position);
     byte[] words = String.join(" ", Spelling.of(post.words())).getBytes(UTF_8);
     WireWriter body =
         new WireWriter().u8(Records.BODY_HAS_ID).string("listing-" + position).string(post.text());
@@ -146,11 +147,11 @@ public final class QuestionBench {
       List<View> apart = shards.stream().map(Contents::view).toList();
       List<View> joint = List.of(new View(apart));
       boolean checks = round == 0 && !Boolean.getBoolean("unchecked");
-      time("anywhere", i -> workload.subscription(first + i), joint, checks);
-      time("a crowd", i -> workload.surgeSubscription(first + i), joint, checks);
+      time("anywhere", i -> WORKLOAD.subscription(first + i), joint, checks);
+      time("a crowd", i -> WORKLOAD.surgeSubscription(first + i), joint, checks);
       if (round == rounds - 1) {
-        time("anywhere, apart", i -> workload.subscription(i), apart, /* checks= */ false);
-        time("a crowd, apart", i -> workload.surgeSubscription(i), apart, /* checks= */ false);
+        time("anywhere, apart", i -> WORKLOAD.subscription(i), apart, /* checks= */ false);
+        time("a crowd, apart", i -> WORKLOAD.surgeSubscription(i), apart, /* checks= */ false);
       }
       apart.forEach(View::close);
     }
@@ -236,7 +237,7 @@ public final class QuestionBench {
             .boxed()
             .<Hit>mapMulti(
                 (position, out) -> {
-                  GeneratedPost post = workload.post(position);
+                  GeneratedPost post = WORKLOAD.post(position);
                   for (int i = 0; i < CHECKED; i++) {
                     GeneratedSubscription made = askers.get(i);
                     if (mentions(post, made) && price(position) <= mostPrice(i)) {
