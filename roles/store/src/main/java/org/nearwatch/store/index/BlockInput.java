@@ -13,6 +13,9 @@ import org.nearwatch.core.wire.MalformedException;
  * and a block is checked each time that a cursor comes to it.
  */
 final class BlockInput {
+  /** What {@link #readSpan} needs. */
+  static final int SPAN_BYTES = 2 * SegmentFile.STRIDE;
+
   private static final int MASK = SegmentFile.BLOCK_BYTES - 1;
   private static final int BULK_BLOCKS = 128;
 
@@ -78,14 +81,18 @@ final class BlockInput {
 
   /** Loads the block at the cursor, and gives the cursor's offset in it. */
   private int load(int wanted) throws IOException {
-    if (wanted > segment.length() - at) {
-      throw new EOFException("a read runs past the end of " + segment.name());
-    }
+    requireWithin(at, wanted);
     int needed = (int) (at >> SegmentFile.BLOCK_BITS);
     if (needed != number) {
       fetch(needed);
     }
     return (int) at & MASK;
+  }
+
+  private void requireWithin(long offset, int length) throws EOFException {
+    if (length > segment.length() - offset) {
+      throw new EOFException("a read runs past the end of " + segment.name());
+    }
   }
 
   private void fetch(int needed) throws DamageException {
@@ -118,6 +125,38 @@ final class BlockInput {
 
   private boolean isSound() {
     return segment.isSound(number, stored, base, segment.storedBytes(number, 1));
+  }
+
+  /**
+   * Reads up to a block's worth of bytes, with one copy from the file, and gives where they begin
+   * in the array. It is only for a cursor that reads {@link #atRandom}.
+   */
+  int readSpan(long offset, int length, byte[] into) throws IOException {
+    requireWithin(offset, length);
+    int block = (int) (offset >> SegmentFile.BLOCK_BITS);
+    int from = (int) offset & MASK;
+    int beyond = from + length - SegmentFile.BLOCK_BYTES;
+    int count = beyond > 0 ? 2 : 1;
+    int bytes = segment.storedBytes(block, count);
+    try {
+      if (reader.read(
+          (long) block * SegmentFile.STRIDE, into, bytes, () -> areSound(block, into, bytes))) {
+        if (beyond > 0) {
+          System.arraycopy(into, SegmentFile.STRIDE, into, SegmentFile.BLOCK_BYTES, beyond);
+        }
+        return from;
+      }
+    } catch (IOException _) {
+      // The plain read names the bad block.
+    }
+    var _ = at(offset).read(into, length);
+    return 0;
+  }
+
+  private boolean areSound(int block, byte[] two, int bytes) {
+    int stride = SegmentFile.STRIDE;
+    return segment.isSound(block, two, 0, Math.min(stride, bytes))
+        && (bytes <= stride || segment.isSound(block + 1, two, stride, bytes - stride));
   }
 
   int readInt() throws IOException {

@@ -19,6 +19,9 @@ final class Fan {
   /** A key is the bits of a float, less these, which say whose it is. */
   private static final int ITEM_MASK = TermTree.LEAF - 1;
 
+  /** A little less than the rank of one of the {@link Spots}' units, to allow for rounding. */
+  private static final float UNIT_RANK = (float) (0.99999 / Spots.UNITS / Spots.UNITS);
+
   /** Null for a ring of a {@link Neighbourhood}. */
   private final @Nullable Postings postings;
 
@@ -45,13 +48,12 @@ final class Fan {
     int size = postings.count(level, first);
     keys = new int[size];
     items = new int[level == 0 ? size : Spots.EDGES * size];
-    byte[] stored = postings.read(level, first, from.scratch);
+    int start = postings.read(level, first, from.scratch);
     if (level == 0) {
-      rankPostings(stored, box, at, from.spot, leastAge);
+      rankPostings(from, start, box, at, leastAge);
     } else {
-      rankBoxes(stored, from);
+      rankBoxes(from, start);
     }
-    findLeast();
   }
 
   /** One of the rings. */
@@ -65,59 +67,74 @@ final class Fan {
     for (int i = 0, at = Neighbourhood.STRIDE * first;
         i < keys.length;
         i++, at += Neighbourhood.STRIDE) {
-      double sum =
-          squaredGap(from.spot[0] - all[at + 1] - 0.5, 0.5)
-              + squaredGap(from.spot[1] - all[at + 2] - 0.5, 0.5)
-              + squaredGap(from.spot[2] - all[at + 3] - 0.5, 0.5);
+      float sum =
+          squaredGap((float) (from.spot[0] - all[at + 1] - 0.5))
+              + squaredGap((float) (from.spot[1] - all[at + 2] - 0.5))
+              + squaredGap((float) (from.spot[2] - all[at + 3] - 0.5));
       items[i] = all[at];
-      keys[i] = all[at] >>> TermTree.DOC_BITS < leastAge ? TAKEN : key(sum, i);
+      keys[i] = all[at] >>> TermTree.DOC_BITS < leastAge ? TAKEN : key(sum * UNIT_RANK, i);
     }
     findLeast();
   }
 
-  private void rankBoxes(byte[] stored, Viewpoint from) {
-    for (int i = 0; i < items.length; i++) {
-      items[i] = Bytes.getInt(stored, Integer.BYTES * i);
+  private void rankBoxes(Viewpoint from, int start) {
+    int x = (int) from.spot[0];
+    int y = (int) from.spot[1];
+    int z = (int) from.spot[2];
+    int found = TAKEN;
+    for (int i = 0, at = 0; i < keys.length; i++, at += Spots.EDGES) {
+      long sum =
+          readAxis(from.scratch, start, at, x)
+              + readAxis(from.scratch, start, at + 2, y)
+              + readAxis(from.scratch, start, at + 4, z);
+      keys[i] = from.meets(items, at) ? key((float) sum * UNIT_RANK, i) : TAKEN;
+      found = Math.min(found, keys[i]);
     }
-    for (int i = 0; i < keys.length; i++) {
-      int at = Spots.EDGES * i;
-      double sum = 0;
-      for (int axis = 0; axis < 3; axis++) {
-        double width = items[at + 2 * axis + 1] + 1.0 - items[at + 2 * axis];
-        sum += squaredGap(from.spot[axis] - items[at + 2 * axis] - width / 2, width / 2);
-      }
-      keys[i] = from.meets(items, at) ? key(sum, i) : TAKEN;
-    }
+    least = found;
   }
 
-  private void rankPostings(byte[] stored, int[] box, int at, double[] spot, int leastAge) {
+  /** Keeps two edges of a box, and gives their squared gap from a spot. Both sides are rounded. */
+  private long readAxis(byte[] stored, int start, int edge, int spot) {
+    long both = Bytes.getLong(stored, start + Integer.BYTES * edge);
+    int low = (int) both;
+    int high = (int) (both >> Integer.SIZE);
+    items[edge] = low;
+    items[edge + 1] = high;
+    long gap = Math.max(0, Math.max(low - spot, spot - high) - 2);
+    return gap * gap;
+  }
+
+  private void rankPostings(Viewpoint from, int start, int[] box, int at, int leastAge) {
     double width = 1 << TermTree.cellShift(box, at);
-    double half = width / 2;
-    double x = spot[0] - box[at] - half;
-    double y = spot[1] - box[at + 2] - half;
-    double z = spot[2] - box[at + 4] - half;
+    float x = (float) ((from.spot[0] - box[at]) / width - 0.5);
+    float y = (float) ((from.spot[1] - box[at + 2]) / width - 0.5);
+    float z = (float) ((from.spot[2] - box[at + 4]) / width - 0.5);
+    float cellRank = (float) (width * width) * UNIT_RANK;
+    int found = TAKEN;
     for (int i = 0; i < keys.length; i++) {
-      int head = Bytes.getInt(stored, TermTree.POSTING_BYTES * i);
-      int cell = Bytes.getInt(stored, TermTree.POSTING_BYTES * i + Integer.BYTES);
-      double sum =
-          squaredGap(x - width * (cell >> (2 * TermTree.CELL_BITS)), half)
-              + squaredGap(y - width * ((cell >> TermTree.CELL_BITS) & CELL_MASK), half)
-              + squaredGap(z - width * (cell & CELL_MASK), half);
+      long posting = Bytes.getLong(from.scratch, start + TermTree.POSTING_BYTES * i);
+      int head = (int) posting;
+      int cell = (int) (posting >> Integer.SIZE);
+      float sum =
+          squaredGap(x - (float) (cell >> (2 * TermTree.CELL_BITS)))
+              + squaredGap(y - (float) ((cell >> TermTree.CELL_BITS) & CELL_MASK))
+              + squaredGap(z - (float) (cell & CELL_MASK));
+      int key = cell == TermTree.VAGUE ? i : key(sum * cellRank, i);
       items[i] = head;
-      keys[i] =
-          head >>> TermTree.DOC_BITS < leastAge ? TAKEN : cell == TermTree.VAGUE ? i : key(sum, i);
+      keys[i] = head >>> TermTree.DOC_BITS < leastAge ? TAKEN : key;
+      found = Math.min(found, keys[i]);
     }
+    least = found;
   }
 
-  /** From a point to a stretch, given its middle and half its width. It allows for rounding. */
-  private static double squaredGap(double offset, double half) {
-    double gap = Math.abs(offset) - (half + 0.01);
-    double outside = (gap + Math.abs(gap)) / 2;
+  /** From a point to a stretch of width 1, given its middle. It allows for rounding. */
+  private static float squaredGap(float offset) {
+    float gap = Math.abs(offset) - 0.51f;
+    float outside = (gap + Math.abs(gap)) / 2;
     return outside * outside;
   }
 
-  private static int key(double squaredUnits, int item) {
-    float rank = (float) (squaredUnits * (0.99999 / Spots.UNITS / Spots.UNITS));
+  private static int key(float rank, int item) {
     return (Float.floatToRawIntBits(rank) & ~ITEM_MASK) | item;
   }
 
@@ -136,6 +153,11 @@ final class Fan {
 
   boolean isLeaf() {
     return level == 0;
+  }
+
+  /** Whether the nearest that is left is a box round the pin itself. */
+  boolean surroundsPin() {
+    return level > 0 && least <= ITEM_MASK;
   }
 
   /** Takes the nearest posting, and gives its age and doc. */

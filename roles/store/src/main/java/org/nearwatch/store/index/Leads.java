@@ -21,7 +21,7 @@ final class Leads {
   private static final int GROUND_SHIFT = 29;
   private static final int RANK_SHIFT = 44;
 
-  private static final int WAVE = 64;
+  static final int WAVE = 64;
 
   /** A wave has leads of up to so many times its first one's rank, which is twice as far away. */
   private static final int WAVE_WIDTH = 4;

@@ -44,9 +44,9 @@ record TermPostings(KeyTable terms, long start, int docs, int @Nullable [] bound
       offset = start + (long) stride() * (to - size);
     }
 
-    /** Reads what one box of the level above has, from the first of that on. */
-    byte[] read(int level, int first, byte[] into) throws IOException {
-      return in.at(offsetOf(level, first)).read(into, bytes(level) * count(level, first));
+    /** Reads what one box of the level above has, from its first on, and says where that begins. */
+    int read(int level, int first, byte[] into) throws IOException {
+      return in.readSpan(offsetOf(level, first), bytes(level) * count(level, first), into);
     }
 
     /** Asks for the same. */

@@ -13,7 +13,7 @@ final class Viewpoint {
   final double[] spot = new double[3];
 
   /** For the bytes of one fan. */
-  final byte[] scratch = new byte[TermTree.LEAF * TermTree.POSTING_BYTES];
+  final byte[] scratch = new byte[BlockInput.SPAN_BYTES];
 
   /** The {@link Bounds#extent} of the area in which posts count, if there is one. */
   final double @Nullable [] extent;

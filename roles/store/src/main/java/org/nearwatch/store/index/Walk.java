@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -56,9 +57,17 @@ final class Walk implements Run.Probe {
   /** A doc with several terms comes once for each, and those come close together. */
   private static final int MOST_SEEN = 4096;
 
+  /** A fan with a box round the pin. Most that are opened are such, and they need no order. */
+  private record Descent(Ground ground, Fan fan) {}
+
   private final NearestSearch search;
   private final List<Ground> grounds = new ArrayList<>();
   private final Leads leads = new Leads();
+  private final ArrayDeque<Descent> descents = new ArrayDeque<>();
+
+  /** So many of the first have been fetched. */
+  private int warmDescents;
+
   private ReadAhead ahead = ReadAhead.NONE;
 
   Walk(NearestSearch search) {
@@ -94,26 +103,47 @@ final class Walk implements Run.Probe {
 
   @Override
   public boolean advance() throws IOException {
-    while (search.wants(leads.leastRank())) {
+    while (!descents.isEmpty() || search.wants(leads.leastRank())) {
       if (!search.mayLookAtAnother()) {
         return false;
-      }
-      if (leads.isNextCold()) {
-        leads.warm(search.mostRank(), lead -> grounds.get(Leads.ground(lead)).warm(lead));
-        ahead.fetch();
-      }
-      long lead = leads.take();
-      Ground ground = grounds.get(Leads.ground(lead));
-      int item = Leads.item(lead);
-      switch (Leads.kind(lead)) {
-        case BOX -> ground.open(item);
-        case FAN -> ground.follow(item);
-        case RING -> ground.openRing(item);
-        case POSTED -> ground.place(item);
-        default -> ground.read(item, /* mayWait= */ false);
+      } else if (descents.isEmpty()) {
+        followLead();
+      } else {
+        descend();
       }
     }
     return true;
+  }
+
+  private void descend() throws IOException {
+    if (warmDescents == 0) {
+      for (var all = descents.iterator(); all.hasNext() && warmDescents < Leads.WAVE; ) {
+        all.next().fan().warmBox(ahead);
+        warmDescents++;
+      }
+      ahead.fetch();
+    }
+    warmDescents--;
+    Descent next = descents.removeFirst();
+    next.ground().add(next.fan().takeBox(search.viewpoint, next.ground().leastAge));
+    next.ground().add(next.fan());
+  }
+
+  private void followLead() throws IOException {
+    if (leads.isNextCold()) {
+      leads.warm(search.mostRank(), lead -> grounds.get(Leads.ground(lead)).warm(lead));
+      ahead.fetch();
+    }
+    long lead = leads.take();
+    Ground ground = grounds.get(Leads.ground(lead));
+    int item = Leads.item(lead);
+    switch (Leads.kind(lead)) {
+      case BOX -> ground.open(item);
+      case FAN -> ground.follow(item);
+      case RING -> ground.openRing(item);
+      case POSTED -> ground.place(item);
+      default -> ground.read(item, /* mayWait= */ false);
+    }
   }
 
   /** One segment's part in the search. */
@@ -304,7 +334,9 @@ final class Walk implements Run.Probe {
     }
 
     private void add(Fan fan) throws IOException {
-      if (fan.isLeaf() && (taken > DOCS_IN_TURN || leads.size() >= MOST_LEADS)) {
+      if (fan.surroundsPin()) {
+        descents.add(new Descent(this, fan));
+      } else if (fan.isLeaf() && (taken > DOCS_IN_TURN || leads.size() >= MOST_LEADS)) {
         fan.takeAll((rank, posting) -> take(rank, posting, /* isNearest= */ false));
       } else if (search.wants(fan.leastRank())) {
         note(fan.leastRank(), FAN, fans.size());
