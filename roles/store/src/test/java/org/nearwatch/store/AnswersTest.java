@@ -73,7 +73,7 @@ class AnswersTest {
     rig.machine("s0").disk().setSlowestMillis(200);
     long began = rig.world.nowMillis();
     List<Rig.Heard<List<Optional<List<StoredMatch>>>>> searches = new ArrayList<>();
-    for (int i = 0; i < 40; i++) {
+    for (int i = 0; i < 80; i++) {
       searches.add(new Rig.Heard<>());
       rig.client.nearest(List.of(rig.truth.question().question()), rig.end, searches.getLast());
     }
