@@ -1,14 +1,16 @@
 package org.nearwatch.store;
 
+import java.util.List;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.RoleHeap;
+import org.nearwatch.store.index.SegmentFile;
 
 /**
  * How a store node divides its heap, and how long it keeps what has been removed.
  *
  * @param tailBytes what a copy may have on the heap alone, if the node holds every shard
  * @param tailsBytes the same for all its copies together, which may come to more for each
- * @param largestSegmentBytes a merge may need two fifths of this as heap
+ * @param largestSegmentBytes unless a copy is large. A merge may need two fifths of this as heap
  * @param keepRemovedMillis for a matcher that is behind, and asks for a body that it has just moved
  *     up
  * @param keepFewRemovedMillis the same while they are few, so that the past reaches back to a
@@ -31,6 +33,13 @@ public record StoreSizes(
   /** A larger tail spares its posts a merge, but a search reads all of a term's docs in it. */
   private static final long LARGEST_TAIL_BYTES = 128 << 20;
 
+  private static final long USUAL_SEGMENT_BYTES = 1 << 30;
+
+  /** A segment's records must take less than 2 GiB. */
+  private static final long LARGEST_SEGMENT_BYTES = 2000 << 20;
+
+  private static final int SEGMENTS_OF_A_LARGE_COPY = 4;
+
   /** A copy stops reading the feed while so many tails wait for the disk. */
   static final int WAITING_TAILS = 3;
 
@@ -50,6 +59,22 @@ public record StoreSizes(
     return Math.max(tailBytes, Math.min(LARGEST_TAIL_BYTES, tailsBytes / Math.max(1, copies)));
   }
 
+  /**
+   * For a copy that has these files. Each segment costs every search, and the disk must keep room
+   * to rewrite the largest, so only a large copy has larger ones. See journal/mass-wakes.md.
+   */
+  long largestSegmentBytes(List<SegmentFile> files) {
+    var lengths = files.stream().mapToLong(SegmentFile::length).summaryStatistics();
+    long wanted = Math.max(lengths.getSum() / SEGMENTS_OF_A_LARGE_COPY, lengths.getMax());
+    return wanted > USUAL_SEGMENT_BYTES
+        ? Math.min(Math.min(wanted, LARGEST_SEGMENT_BYTES), mergeableBytes(heapBytes))
+        : largestSegmentBytes;
+  }
+
+  private static long mergeableBytes(long heapBytes) {
+    return heapBytes / 8 * 5 / 2;
+  }
+
   /** For the dates of one copy's latest removes. */
   long pastBytes() {
     return tailBytes;
@@ -61,7 +86,7 @@ public record StoreSizes(
     return new StoreSizes(
         Math.min(USUAL_TAIL_BYTES, tailsBytes / shards),
         tailsBytes,
-        Math.min(1 << 30, heapBytes / 8 * 5 / 2),
+        Math.min(USUAL_SEGMENT_BYTES, mergeableBytes(heapBytes)),
         KEEP_REMOVED_MILLIS,
         KEEP_FEW_REMOVED_MILLIS,
         heapBytes);

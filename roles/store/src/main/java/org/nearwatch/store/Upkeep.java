@@ -75,7 +75,7 @@ final class Upkeep {
     retryAtMillis = saveAtMillis;
     scrubAtMillis = saveAtMillis;
     ageAtMillis = saveAtMillis + shop.keepRemovedMillis();
-    shop.openCopies++;
+    shop.openContents.add(contents);
     shelf.hold(contents.files());
     contents.reportDamageTo(this::onDamage);
     contents.standInFor(this::isScarred);
@@ -90,7 +90,7 @@ final class Upkeep {
 
   void close() {
     closed = true;
-    shop.openCopies--;
+    shop.openContents.remove(contents);
     shelf.release(contents.files());
     contents.close();
   }
@@ -232,7 +232,8 @@ final class Upkeep {
   }
 
   private void merge() {
-    Rewrite merge = contents.dueMerge(shop.sizes.largestSegmentBytes(), shop::isOld, scars);
+    long largestBytes = shop.sizes.largestSegmentBytes(contents.files());
+    Rewrite merge = contents.dueMerge(largestBytes, shop::isOld, scars);
     if (merge == null) {
       mergeMayBeDue = false;
       return;

@@ -1,5 +1,7 @@
 package org.nearwatch.store;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.nearwatch.core.cluster.Erasure;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Setting;
@@ -9,6 +11,7 @@ import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.replica.DiskWork;
 import org.nearwatch.replica.KeptFolders;
+import org.nearwatch.store.index.Contents;
 
 /** What the copies of one node share: its disk, with the state of that, and its heap. */
 final class Workshop {
@@ -31,8 +34,8 @@ final class Workshop {
   /** A merge takes much of the heap, so a node makes one at a time. */
   boolean merging;
 
-  /** How many have contents. */
-  int openCopies;
+  /** Of those that have any. */
+  final List<Contents> openContents = new ArrayList<>();
 
   long checkpoints;
   long merges;
@@ -57,7 +60,7 @@ final class Workshop {
   }
 
   long tailBytes() {
-    return sizes.tailBytes(openCopies);
+    return sizes.tailBytes(openContents.size());
   }
 
   long keepRemovedMillis() {
@@ -102,11 +105,15 @@ final class Workshop {
     long refusedMillisAgo = env.loop().nowMillis() - refusedAtMillis;
     boolean hangs = work.longestMillis() > FAILING_MILLIS;
     // Posts stop while there is still room to merge, which is how removals free space.
-    long leftBytes = freeBytes - sizes.largestSegmentBytes() - reserveBytes;
+    long mergeBytes =
+        openContents.stream()
+            .mapToLong(each -> sizes.largestSegmentBytes(each.files()))
+            .reduce(sizes.largestSegmentBytes(), Math::max);
+    long leftBytes = freeBytes - mergeBytes - reserveBytes;
     boolean full = leftBytes < 0;
     status
         .figure(Signal.DISK_FAILING, isFailing() ? 1 : 0)
-        .figure(Signal.DISK_MERGE_BYTES, sizes.largestSegmentBytes())
+        .figure(Signal.DISK_MERGE_BYTES, mergeBytes)
         .figure("checkpoints_total", checkpoints)
         .figure("segment_merges_total", merges)
         .figure("shard_damages_total", damages)

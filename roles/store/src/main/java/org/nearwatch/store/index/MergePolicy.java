@@ -67,7 +67,13 @@ record MergePolicy(List<IndexSegment> segments, int level, List<Scar> scars) {
       int end = from;
       double sum = 0;
       double heaviest = 0;
+      long recordBytes = 0;
       for (int i = from; i < weights.length && sum + weights[i] <= largestBytes; i++) {
+        // A weight is only a guess, and a row has four bytes for where its record begins.
+        recordBytes += segments.get(i).rows;
+        if (recordBytes > Integer.MAX_VALUE) {
+          break;
+        }
         sum += weights[i];
         heaviest = Math.max(heaviest, weights[i]);
         end = sum >= (2 * sum > largestBytes ? LAST_GROWTH : GROWTH) * heaviest ? i + 1 : end;
