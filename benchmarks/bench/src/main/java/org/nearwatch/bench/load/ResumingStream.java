@@ -31,8 +31,10 @@ import org.nearwatch.bench.report.Violations.Promise;
  * thread may call its methods; the work is done on the stream's own loop.
  */
 final class ResumingStream {
-  /** Three fit in the silence after which a stream leaves its gateway. */
-  private static final int TICK_MILLIS = 500;
+  /** As often as the Java client looks at a silent stream. */
+  private static final int LOOK_MILLIS = 250;
+
+  private static final int SLOW_TICK_MILLIS = 500;
 
   /** A slow reader takes 8 KiB a second, like a phone on a bad link. */
   private static final int SLOW_BYTES_PER_TICK = 4_096;
@@ -40,8 +42,8 @@ final class ResumingStream {
   /** Twice the longest gap that the API allows between events. */
   private static final int SILENCE_MILLIS = 10_000;
 
-  /** Half of the aim of 3 s for a stream whose gateway is lost. The rest is for resuming. */
-  private static final int LEAVE_DOWN_GATEWAY_MILLIS = 1_500;
+  /** As the Java client takes: a look, a probe that is not answered, and one that is elsewhere. */
+  private static final int LEAVE_DOWN_GATEWAY_MILLIS = 1_000;
 
   /** It spreads the streams that return together, and counts in their waits. */
   private static final int MAX_BACKOFF_MILLIS = 1_000;
@@ -131,7 +133,7 @@ final class ResumingStream {
 
   private void tick() {
     if (!finished.isDone()) {
-      loop.schedule(this::tick, TICK_MILLIS, TimeUnit.MILLISECONDS);
+      loop.schedule(this::tick, dawdling ? SLOW_TICK_MILLIS : LOOK_MILLIS, TimeUnit.MILLISECONDS);
       if (connection != null) {
         connection.tick();
       }
