@@ -527,8 +527,11 @@ final class RaftConsensus implements Consensus {
       handOverNow(run, "this node's disk is holding up the log");
     } else if (leadingTerm > 0 && !isFit()) {
       handOverNow(run, "this node's disk is failing or nearly full");
-    } else if (leadingTerm > 0 && isWhole && replica.hasSlowed()) {
-      handOverNow(run, "this node answers late at a rate that it used to carry");
+    } else if (leadingTerm > 0 && isWhole && !replica.heirs().isEmpty()) {
+      List<Answer> heirs =
+          members.recentAnswers(
+              name -> replica.heirs().contains(name) && !replica.isDraining(name));
+      run.handOverNow("this node answers late, and another may do better", heirs, heirs);
     } else if (leadingTerm > 0 && replica.isDraining(self.name())) {
       run.handOverAtLeisure("this node is draining", undrainedAnswers());
     }

@@ -267,11 +267,11 @@ final class Innards {
         });
   }
 
-  /** Has a leader believe that it has long carried more than any test can send. */
-  void rememberBetterTimes() throws ReflectiveOperationException {
-    Object pace = follow(host, "node node gatherer pace");
-    field(pace, "usualRate").set(pace, 1e100);
-    field(pace, "usualWindows").set(pace, field(pace, "USUAL_WINDOWS").get(null));
+  /** Has the node believe, for minutes, that it is slower to apply entries than any other. */
+  void seemSlow() throws ReflectiveOperationException {
+    Object succession = follow(host, "node node succession");
+    Loop loop = (Loop) follow(host, "node consensus loop");
+    loop.execute(() -> RatisInternals.set(succession, "nanos", 1e100));
   }
 
   /** Has the node differ from the others from its next entry on. */

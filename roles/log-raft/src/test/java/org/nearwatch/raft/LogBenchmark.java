@@ -11,12 +11,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 import org.nearwatch.core.cluster.Keys;
 import org.nearwatch.core.cluster.RosterClient;
 import org.nearwatch.core.cluster.Setting;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.PlanChange;
@@ -58,6 +60,7 @@ final class LogBenchmark {
   private static final int RIVALS = Integer.getInteger("rivals", 0);
   private static final int READERS = Integer.getInteger("readers", 0);
   private static final int UPLINK = Integer.getInteger("uplink", 0);
+  private static final String APPLYING = Signal.FEED_APPLY_NANOS_PER_BYTE.label();
   private static final List<String> FAULTS = List.of("kill", "freeze", "wipe", "power", "blackout");
 
   /** The launcher's. */
@@ -171,6 +174,10 @@ final class LogBenchmark {
         Arrays.setAll(cpu, node -> (cpu[node] - cpuBefore[node]) * 1000 / STEP_MILLIS);
         note = "cores: leader %.2f, follower %.2f".formatted(cpu[leader], cpu[(leader + 1) % 3]);
         note += "  its loop %.2f, %d stalls".formatted(loopSeconds * 1000 / STEP_MILLIS, stalls);
+        note +=
+            present()
+                .mapToObj(node -> "%.1f".formatted(log.exactFigure(node, APPLYING)))
+                .collect(Collectors.joining(" ", "  ns a byte ", "; log-" + leader + " led"));
         note += "  loopback %d MB/s".formatted((loopbackBytes() - sentBefore) / 1000 / STEP_MILLIS);
       } else {
         note =

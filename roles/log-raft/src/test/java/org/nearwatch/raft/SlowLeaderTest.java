@@ -39,7 +39,7 @@ class SlowLeaderTest {
 
       awaitHeartbeats(log, leader, 10);
 
-      assertThat(asked).isNotEmpty().doesNotContain("hasSlowed");
+      assertThat(asked).isNotEmpty().doesNotContain("heirs");
     }
   }
 
@@ -50,13 +50,13 @@ class SlowLeaderTest {
 
   /** Its disk is sound and its heartbeats go on, so nothing else would replace it. */
   @Test
-  void aLeaderThatHasSlowedHandsOver() throws Exception {
+  void aLeaderThatWasNeverQuickHandsOver() throws Exception {
     try (RealLog log = new RealLog(root)) {
       log.start(0, 1, 2);
       log.write(100);
       int leader = log.pinLeader();
       Innards innards = new Innards(log.host(leader));
-      innards.rememberBetterTimes();
+      innards.seemSlow();
       innards.delayProposals(Duration.ofMillis(300));
 
       log.await("another leader", () -> log.leads((leader + 1) % 3) || log.leads((leader + 2) % 3));

@@ -1,5 +1,6 @@
 package org.nearwatch.log;
 
+import java.util.List;
 import java.util.function.Consumer;
 import org.nearwatch.core.cluster.NodeStatus;
 
@@ -75,8 +76,8 @@ public interface Consensus {
     /** Whether this node's disk is nearly full, so that another had better lead. */
     boolean isShortOfRoom();
 
-    /** Whether this leader answers late at a rate that it used to carry on time. */
-    boolean hasSlowed();
+    /** The log nodes that may do better than this leader, if it is late; otherwise none. */
+    List<String> heirs();
   }
 
   /** The term in which this node leads, or 0. It may have been deposed without knowing. */

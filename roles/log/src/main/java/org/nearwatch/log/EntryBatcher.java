@@ -120,7 +120,6 @@ final class EntryBatcher {
   private final WaitingRequests<Request> waiting = new WaitingRequests<>();
   private final ArrayDeque<Proposal> proposed = new ArrayDeque<>();
   private Loop.@Nullable Timer timer;
-  private LeaderPace pace;
   private History history = History.UNKNOWN;
   private long term;
 
@@ -130,6 +129,7 @@ final class EntryBatcher {
   private long nextId;
   private long proposedBytes;
   private long proposedAtMillis;
+  private long waitMillis;
   private long refusedBusy;
   private long refusedFull;
 
@@ -156,7 +156,6 @@ final class EntryBatcher {
     rules = Rules.proposed(settings);
     this.needsSealKey = needsSealKey;
     this.refusals = refusals;
-    pace = new LeaderPace(loop.nowMillis());
     nextId = loop.random().nextLong();
     proposedAtMillis = loop.nowMillis() - HEARTBEAT_MILLIS;
     env.network().serve(WriteProtocol.SERVICE, Writer::new);
@@ -170,7 +169,7 @@ final class EntryBatcher {
     told.clear();
     proposedBytes = 0;
     if (term != consensus.leadingTerm()) {
-      pace = new LeaderPace(loop.nowMillis());
+      waitMillis = 0;
       shortfall.clear();
       run = nextId;
     }
@@ -216,7 +215,7 @@ final class EntryBatcher {
     long now = loop.nowMillis();
     length.committed(now - oldest.atMillis());
     credit.answered(oldest.bytes(), oldest.bytesUnderWay(), now - oldest.atMillis(), now);
-    pace.answered(oldest.bytes(), loop.nowMillis() - oldest.sinceMillis(), loop.nowMillis());
+    waitMillis = loop.nowMillis() - oldest.sinceMillis();
     Map<Writer, WireWriter> answers = new LinkedHashMap<>();
     for (Request request : oldest.requests()) {
       WireWriter verdicts = request.verdicts();
@@ -255,8 +254,9 @@ final class EntryBatcher {
     }
   }
 
-  boolean hasSlowed() {
-    return pace.hasSlowed(loop.nowMillis());
+  /** How long the oldest request of the last entry waited here for its answer. */
+  long waitMillis() {
+    return waitMillis;
   }
 
   long waitingBytes() {

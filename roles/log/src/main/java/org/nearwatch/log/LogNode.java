@@ -59,6 +59,7 @@ public final class LogNode implements Node {
   private final EntryBatcher gatherer;
   private final Shortfall shortfall;
   private final Shedding shedding;
+  private final Succession succession;
   private long appliedAtMillis;
 
   /** The consensus has accepted this node's disk. */
@@ -117,6 +118,7 @@ public final class LogNode implements Node {
     DetourServer.start(env.network(), peers);
     appliedAtMillis = env.loop().nowMillis() - QUIET_MILLIS;
     shedding = new Shedding(env.loop(), spec, self, board, consensus, readers);
+    succession = new Succession(env.loop(), board, otherLogs, this::isLeader, gatherer::waitMillis);
   }
 
   /** Whether it is a full member that hears a leader and keeps up. */
@@ -170,6 +172,7 @@ public final class LogNode implements Node {
     escrow.report(status);
     shortfall.report(status);
     shedding.report(status);
+    succession.report(status);
     space.report(status);
     alerts.report(status);
     consensus.report(status);
@@ -235,7 +238,9 @@ public final class LogNode implements Node {
     }
     long duplicatesBefore = state.duplicates();
     Publisher publisher = new Publisher(ledger);
+    long beganNanos = env.loop().nowNanos();
     long id = state.apply(point, entry, publisher);
+    succession.applied(entry.length, env.loop().nowNanos() - beganNanos);
     if (!gatherer.hasProposed(id)) {
       clock.follow();
     }
@@ -419,8 +424,8 @@ public final class LogNode implements Node {
     }
 
     @Override
-    public boolean hasSlowed() {
-      return gatherer.hasSlowed();
+    public List<String> heirs() {
+      return succession.heirs();
     }
   }
 

@@ -34,6 +34,8 @@ public enum Signal {
   FEED_DISK_SPENT,
   /** 1 while it sends its readers away. */
   FEED_SHEDDING_READERS,
+  /** How long it has lately taken to apply entries, by the clock. */
+  FEED_APPLY_NANOS_PER_BYTE,
   /** How many groups the plan gives to a matcher that are not live there. */
   COPIES_AWAITED,
   /** How many it keeps only for other matchers to fetch. */
