@@ -1,7 +1,10 @@
 package org.nearwatch.store;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -37,9 +40,12 @@ final class Questions {
 
   private final ArrayDeque<Function<View, Inquiry>> left = new ArrayDeque<>();
   private final WireWriter answers = new WireWriter();
+
+  /** Where each of the answers ends. */
+  private final IntList ends = new IntArrayList();
+
   private List<Contents> searched = List.of();
   private @Nullable Inquiry inquiry;
-  private int answered;
   private long beganAt = Long.MAX_VALUE;
 
   /** The one field that the loop reads during a turn. */
@@ -47,7 +53,7 @@ final class Questions {
 
   private Questions(List<Integer> shards, Pace pace, boolean areOfThePast) {
     this.shards = shards;
-    unswept = shards.stream().map(_ -> new UnsweptMatches()).toList();
+    unswept = shards.stream().map(_ -> new UnsweptMatches(areOfThePast)).toList();
     this.pace = pace;
     this.areOfThePast = areOfThePast;
   }
@@ -122,10 +128,11 @@ final class Questions {
       done.past().write(shards.getFirst(), answers);
     }
     if (done != null) {
-      done.forEachMatch((match, expiry) -> unsweptOf(match.shard()).add(match, expiry));
+      done.forEachMatch(
+          (match, expiry) -> unsweptOf(match.shard()).add(ends.size(), match.position(), expiry));
     }
     left.removeFirst();
-    answered++;
+    ends.add(answers.size());
     inquiry = null;
   }
 
@@ -138,28 +145,27 @@ final class Questions {
     return true;
   }
 
-  /** On the loop: looks for posts that should have left. A past that has one is not told. */
-  void review(int shard, Contents contents, long overdueMillis) throws IOException {
-    if (!areOfThePast) {
-      unsweptOf(shard).review(contents, overdueMillis);
-    } else if (unsweptOf(shard).hadAnyExpired(contents, overdueMillis)) {
-      answers.clear();
-      for (int i = 0; i < answered; i++) {
-        PastAnswer.FORGOTTEN.write(shard, answers.bool(true));
-      }
-    }
-  }
-
-  private UnsweptMatches unsweptOf(int shard) {
+  /** For the loop, once all are answered. */
+  UnsweptMatches unsweptOf(int shard) {
     return unswept.get(shards.indexOf(shard));
   }
 
-  /** As of the last reviews. */
   boolean awaitSweep() {
-    return unswept.stream().anyMatch(UnsweptMatches::areAny);
+    return !areOfThePast && unswept.stream().anyMatch(UnsweptMatches::areAny);
   }
 
+  /** A question that still names an overdue post is left out, or its past is not told. */
   void write(WireWriter out) {
-    out.raw(answers.array(), 0, answers.size());
+    BitSet withheld = new BitSet();
+    unswept.forEach(each -> each.markQuestions(withheld));
+    for (int question = 0, from = 0; question < ends.size(); from = ends.getInt(question++)) {
+      if (!withheld.get(question)) {
+        out.raw(answers.array(), from, ends.getInt(question) - from);
+      } else if (areOfThePast) {
+        PastAnswer.FORGOTTEN.write(shards.getFirst(), out.bool(true));
+      } else {
+        out.bool(false).varint(0);
+      }
+    }
   }
 }

@@ -76,10 +76,7 @@ public final class StoreNode implements Node {
     lostFinalize = new LostFinalize(env, cluster.logAddresses(), rosters);
     server =
         new StoreServer(
-            env,
-            copies,
-            () -> parts == null ? Long.MIN_VALUE : parts.sweeper.overdueMillis(),
-            lostFinalize::isLost);
+            env, copies, () -> Objects.requireNonNull(parts).sweeper, lostFinalize::isLost);
     reworder = new Reworder(env, cluster.logAddresses(), rosters, copies, speller);
     env.network().serve(Testimony.SERVICE, _ -> new Witness(env, copies));
     KeptFolders.open(env, cluster.logAddresses(), Shelf::isState, this::readDisk);

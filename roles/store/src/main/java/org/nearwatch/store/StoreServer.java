@@ -12,8 +12,8 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeStatus;
@@ -64,6 +64,9 @@ final class StoreServer implements LinkHandler {
   /** A turn that ends no step for so long is stuck, as on a disk that hangs. */
   private static final long TURN_MILLIS = 1000;
 
+  /** Answers wait so long at most for the sweep of a post that only others of their ask name. */
+  private static final long SWEEP_MILLIS = 2000;
+
   /** A shard's page of subscribes ends once it has so much. */
   private static final int PAGE_BYTES = 256 << 10;
 
@@ -113,15 +116,18 @@ final class StoreServer implements LinkHandler {
 
   private record Turn(boolean mayWait, long number, Ask ask) {}
 
+  /** An ask whose answers name overdue posts, which are being swept. */
+  private record Held(Ask ask, Questions questions, long sinceMillis) {}
+
   private final Loop loop;
   private final Map<Integer, ShardCopy> copies;
   private final long run;
-  private final LongSupplier overdueMillis;
+  private final Supplier<Sweeper> sweeper;
   private final BooleanSupplier barsEdits;
   private final long mostSearchBytes = RoleHeap.bytes(Role.STORE) / SEARCHES_PART;
   private final Map<Link, Runs> askersRuns = new HashMap<>();
   private List<Ask> waiting = new ArrayList<>();
-  private final Map<Ask, Questions> awaitingSweep = new LinkedHashMap<>();
+  private List<Held> held = new ArrayList<>();
 
   private final Lane brief = new Lane(SEARCHERS, TURN_MILLIS);
   private final Lane lengthy = new Lane(1, 10 * TURN_MILLIS);
@@ -132,16 +138,16 @@ final class StoreServer implements LinkHandler {
   private long refused;
 
   /**
-   * @param overdueMillis gives the time of day through which all expiries should be done
+   * @param sweeper is asked only while there are copies
    * @param barsEdits says whether lookups must wait, as they do for their position
    */
   StoreServer(
       Env env,
       Map<Integer, ShardCopy> copies,
-      LongSupplier overdueMillis,
+      Supplier<Sweeper> sweeper,
       BooleanSupplier barsEdits) {
     this.barsEdits = barsEdits;
-    this.overdueMillis = overdueMillis;
+    this.sweeper = sweeper;
     this.copies = copies;
     loop = env.loop();
     run = loop.random().nextLong();
@@ -195,30 +201,62 @@ final class StoreServer implements LinkHandler {
       waiting = new ArrayList<>();
       asks.forEach(this::serve);
     }
-    if (loop.nowMillis() - reassuredAtMillis >= WAIT_MILLIS) {
+    boolean reassures = loop.nowMillis() - reassuredAtMillis >= WAIT_MILLIS;
+    if (reassures) {
       reassuredAtMillis = loop.nowMillis();
       List.of(brief, lengthy, pages).forEach(Lane::reassure);
-      Map<Ask, Questions> held = new LinkedHashMap<>(awaitingSweep);
-      awaitingSweep.clear();
-      held.forEach(this::answerOnceSwept);
+    }
+    if (!held.isEmpty()) {
+      List<Held> asks = held;
+      held = new ArrayList<>();
+      asks.forEach(reassures ? this::sweepAndAnswer : this::answerIfSwept);
     }
   }
 
-  private void answerOnceSwept(Ask ask, Questions questions) {
-    long overdue = overdueMillis.getAsLong();
+  /** The overdue posts that it names are swept at once, so it waits for no backlog. */
+  private void sweepAndAnswer(Held each) {
+    Questions questions = each.questions();
+    long overdue = sweeper.get().overdueMillis();
+    Review review =
+        (copy, contents) -> {
+          UnsweptMatches unswept = questions.unsweptOf(copy.shard);
+          unswept.review(contents, overdue);
+          if (unswept.areAny()) {
+            sweeper.get().hasten(copy, contents, unswept);
+          }
+        };
+    boolean mayWait =
+        questions.pace == Pace.AT_ANY_COST || loop.nowMillis() < each.sinceMillis() + SWEEP_MILLIS;
+    if (holds(each, mayWait, review)) {
+      each.ask().link().send(Word.WORKING.on(each.ask().number()));
+    }
+  }
+
+  private void answerIfSwept(Held each) {
+    long overdue = sweeper.get().overdueMillis();
+    Review review =
+        (copy, contents) -> each.questions().unsweptOf(copy.shard).dropSwept(contents, overdue);
+    var _ = holds(each, /* mayWait= */ true, review);
+  }
+
+  private interface Review {
+    void of(ShardCopy copy, Contents contents) throws IOException;
+  }
+
+  /** After a review of each of its shards, an ask is refused, answered or held. */
+  private boolean holds(Held each, boolean mayWait, Review review) {
+    Questions questions = each.questions();
     if (refusesUnless(
-        ask,
+        each.ask(),
         copy ->
-            copy.has(questions::searches)
-                && copy.read(contents -> questions.review(copy.shard, contents, overdue)))) {
-      return;
+            copy.has(questions::searches) && copy.read(contents -> review.of(copy, contents)))) {
+      return false;
     }
-    if (questions.awaitSweep()) {
-      awaitingSweep.put(ask, questions);
-      ask.link().send(Word.WORKING.on(ask.number()));
-    } else {
-      answer(ask, questions.beganAt(), (_, out) -> questions.write(out));
+    if (mayWait && questions.awaitSweep()) {
+      return held.add(each);
     }
+    answer(each.ask(), questions.beganAt(), (_, out) -> questions.write(out));
+    return false;
   }
 
   /** Refuses unless the asker can be told, and each shard has a live copy that passes a test. */
@@ -373,7 +411,7 @@ final class StoreServer implements LinkHandler {
         if (damage != null && !goesOnDespite(damage, copy(view.shardOf(damage)), questions)) {
           refuse(ask, view.shardOf(damage));
         } else if (questions.areAnswered()) {
-          answerOnceSwept(ask, questions);
+          sweepAndAnswer(new Held(ask, questions, loop.nowMillis()));
         } else {
           enqueue(ask);
         }

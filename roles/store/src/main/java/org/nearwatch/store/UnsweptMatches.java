@@ -3,64 +3,78 @@ package org.nearwatch.store;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
-import org.nearwatch.storage.StoredMatch;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
 import org.nearwatch.store.index.Contents;
 
 /**
- * Holds an answer back while it names a post that should have left long ago, as after a restore or
- * an outage. Once that is swept, the log strikes it out of the fill, so it enters no result.
+ * The posts of one shard that the answers to an ask name, though they should have left long ago, as
+ * after a restore or an outage. Once one is swept, the log strikes it out of a fill, so it enters
+ * no result.
  */
 final class UnsweptMatches {
-  private static final long NONE = Long.MIN_VALUE;
+  private record Match(int question, long post, long firstExpiryMillis) {
+    boolean hadExpired(Contents contents, long byMillis) throws IOException {
+      return contents.expiryOf(post, firstExpiryMillis) <= byMillis;
+    }
 
-  private final LongList unread = new LongArrayList();
-  private final LongList firstExpiries = new LongArrayList();
-
-  /** The latest expiry that the answer waits for. */
-  private long awaitedMillis = NONE;
-
-  void add(StoredMatch match, long firstExpiryMillis) {
-    unread.add(match.position());
-    firstExpiries.add(firstExpiryMillis);
+    boolean isDue(Contents contents, long byMillis) throws IOException {
+      return hadExpired(contents, byMillis) && contents.isLive(post);
+    }
   }
 
-  /**
-   * The matches are looked at only if the copy has any post that expired by {@code overdueMillis}.
-   */
+  /** No sweep takes a post out of the past. */
+  private final boolean areOfThePast;
+
+  /** At first all, and after a review those that are overdue. */
+  private List<Match> matches = new ArrayList<>();
+
+  UnsweptMatches(boolean areOfThePast) {
+    this.areOfThePast = areOfThePast;
+  }
+
+  void add(int question, long post, long firstExpiryMillis) {
+    matches.add(new Match(question, post, firstExpiryMillis));
+  }
+
   void review(Contents contents, long overdueMillis) throws IOException {
-    if (!unread.isEmpty() && hasExpired(contents, overdueMillis)) {
-      for (int i = 0; i < unread.size(); i++) {
-        long expiry = expiryOf(contents, i);
-        awaitedMillis = expiry <= overdueMillis ? Math.max(awaitedMillis, expiry) : awaitedMillis;
+    List<Match> overdue = new ArrayList<>();
+    if (areAny() && (areOfThePast || contents.sweptThrough(overdueMillis) < overdueMillis)) {
+      for (Match match : matches) {
+        if (areOfThePast
+            ? match.hadExpired(contents, overdueMillis)
+            : match.isDue(contents, overdueMillis)) {
+          overdue.add(match);
+        }
       }
     }
-    unread.clear();
-    firstExpiries.clear();
-    if (areAny() && !hasExpired(contents, Math.min(awaitedMillis, overdueMillis))) {
-      awaitedMillis = NONE;
+    matches = overdue;
+  }
+
+  /** Drops those that have left, as far as the first that has not. So it is cheap to repeat. */
+  void dropSwept(Contents contents, long overdueMillis) throws IOException {
+    while (areAny() && !matches.getLast().isDue(contents, overdueMillis)) {
+      matches.removeLast();
     }
   }
 
-  /** Whether any had expired by then, swept since or not. No sweep takes a post out of the past. */
-  boolean hadAnyExpired(Contents contents, long overdueMillis) throws IOException {
-    for (int i = 0; i < unread.size(); i++) {
-      if (expiryOf(contents, i) <= overdueMillis) {
-        return true;
+  /** The positions of those that are live, and have expired by a time of day. */
+  LongList due(Contents contents, long byMillis) throws IOException {
+    LongList posts = new LongArrayList();
+    for (Match match : matches) {
+      if (match.isDue(contents, byMillis)) {
+        posts.add(match.post);
       }
     }
-    return false;
+    return posts;
   }
 
-  private long expiryOf(Contents contents, int match) throws IOException {
-    return contents.expiryOf(unread.getLong(match), firstExpiries.getLong(match));
-  }
-
-  /** As of the last review. */
   boolean areAny() {
-    return awaitedMillis != NONE;
+    return !matches.isEmpty();
   }
 
-  private static boolean hasExpired(Contents contents, long byMillis) throws IOException {
-    return !contents.visitExpired(byMillis, _ -> false);
+  void markQuestions(BitSet questions) {
+    matches.forEach(match -> questions.set(match.question));
   }
 }

@@ -44,6 +44,7 @@ import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.feed.Edit;
 import org.nearwatch.feed.History;
@@ -79,7 +80,10 @@ final class Rig {
   static final Address USER = new Address("user", 1);
   static final long LIMIT_MILLIS = 90_000;
   static final Settings SETTINGS =
-      Settings.DEFAULTS.with(Setting.STORE_SHARDS, SHARDS).with(Setting.CHECKPOINT_MILLIS, 2000);
+      Settings.DEFAULTS
+          .with(Setting.STORE_SHARDS, SHARDS)
+          .with(Setting.CHECKPOINT_MILLIS, 2000)
+          .with(Setting.RETRY_WINDOW_POSITIONS, 1000);
   static final StoreSizes SMALL = new StoreSizes(16 << 10, 1 << 20, 600_000);
 
   /** Of the store nodes that start from now on. */
@@ -117,6 +121,9 @@ final class Rig {
   long committed;
 
   final List<Removal.Reason> swept = new ArrayList<>();
+
+  /** Hears each record as it is committed. */
+  Tick.Visitor onRecord = (_, _, _, _) -> {};
 
   /** The positions of the subscribes that a sweep has ended. */
   final List<Long> expiredSearches = new ArrayList<>();
@@ -165,10 +172,7 @@ final class Rig {
     spec =
         new ClusterSpec(
             all,
-            settings
-                .with(Setting.RETENTION_BYTES, 0)
-                .with(Setting.RETRY_WINDOW_POSITIONS, 1000)
-                .with(Setting.DISK_RESERVE_BYTES, 1 << 20));
+            settings.with(Setting.RETENTION_BYTES, 0).with(Setting.DISK_RESERVE_BYTES, 1 << 20));
     log = new SimLog(world, spec);
     log.witness((tick, _) -> tick.forEach(this::witness));
     user = world.node(USER).boot();
@@ -300,6 +304,7 @@ final class Rig {
 
   private void witness(long position, byte[] data, int at, int length) {
     committed = position;
+    onRecord.visit(position, data, at, length);
     if (RecordKind.REMOVE.isAt(data, at) && Removal.reason(data, at) != Removal.Reason.WITHDRAWN) {
       swept.add(Removal.reason(data, at));
     } else if (RecordKind.UNSUBSCRIBE.isAt(data, at) && Records.isExpiry(data, at, length)) {

@@ -85,25 +85,6 @@ class SweepTest {
   }
 
   @Test
-  void aLaterExpiryPassesAHeap() {
-    Rig rig = whole("a");
-    long expiry = rig.wallMillis() + 20_000;
-    for (int first = 0; first < 40_000; first += 1000) {
-      rig.log.append(
-          IntStream.range(first, first + 1000).mapToObj(i -> write("id-" + i, expiry)).toList());
-    }
-    post(rig, "sofa", expiry + 100);
-    rig.world.runFor(expiry + 100 - rig.wallMillis());
-
-    while (!live(rig, "sofa").isEmpty()) {
-      rig.world.runFor(5);
-    }
-
-    assertThat(rig.swept.size()).isBetween(1, 39_000);
-    rig.await("the rest", () -> rig.swept.size() == 40_001);
-  }
-
-  @Test
   void anotherCopyStepsInWithinThePromise() {
     Rig rig = whole("a", "b", "c");
     long expiry = rig.wallMillis() + 1000;

@@ -10,6 +10,7 @@ import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.feed.FeedWriter;
+import org.nearwatch.feed.Priority;
 import org.nearwatch.matcher.copy.Copy;
 import org.nearwatch.matcher.disk.BodyStore;
 import org.nearwatch.matcher.disk.PositionList;
@@ -62,7 +63,9 @@ public final class RefillWiring {
   }
 
   public void begin(List<Copy> running, WakeRoom wakeRoom, long laneBytes) {
-    refiller = new Refiller(env.loop(), new FeedWriter(env, logs), store, wakeRoom, laneBytes);
+    refiller =
+        new Refiller(
+            env.loop(), new FeedWriter(env, logs, Priority.OWED), store, wakeRoom, laneBytes);
     running.forEach(this::add);
   }
 

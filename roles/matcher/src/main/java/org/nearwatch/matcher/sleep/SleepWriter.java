@@ -19,6 +19,7 @@ import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Roll;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.feed.FeedWriter;
+import org.nearwatch.feed.Priority;
 import org.nearwatch.feed.Write;
 import org.nearwatch.matcher.copy.Copy;
 import org.nearwatch.matcher.room.WakeRoom;
@@ -85,7 +86,7 @@ public final class SleepWriter {
     this.isSource = isSource;
     this.changesAreRead = changesAreRead;
     loop = env.loop();
-    writer = new FeedWriter(env, cluster.logAddresses());
+    writer = new FeedWriter(env, cluster.logAddresses(), Priority.OWED);
     spellMillis = 1000 * cluster.settings().get(Setting.AWAKE_SECONDS);
     graceMillis = Math.min(GRACE_MILLIS, spellMillis / 2);
     spell = new Timeline(spellMillis);

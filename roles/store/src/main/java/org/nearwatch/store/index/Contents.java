@@ -514,18 +514,49 @@ public final class Contents {
   }
 
   /**
-   * Gives the live posts and searches whose expiry is no later than a time of day, for as long as
-   * the visitor says true, and says whether it always did. A damaged one holds up no others. For
-   * one that no node can read it gives a {@link StandIn}, or the {@link BlindExpiry} itself.
+   * Gives the live posts and searches whose expiry is no later than a time of day, in their order,
+   * for as long as the visitor says true. A damaged one holds up no others. For one that no node
+   * can read it gives a {@link StandIn}, or the {@link BlindExpiry} itself.
+   *
+   * @param after null to begin with the first
    */
-  public boolean visitExpired(long wallMillis, Predicate<Stored> visitor) throws IOException {
-    return visitExpired(Long.MIN_VALUE, wallMillis, visitor);
+  public void visitExpired(@Nullable Due after, long wallMillis, Predicate<Due> visitor)
+      throws IOException {
+    List<Sorted> each = new ArrayList<>(runs.size());
+    for (Run run : runs) {
+      each.add(
+          after == null
+              ? run.expiries(Long.MIN_VALUE, 0, wallMillis)
+              : run.expiries(after.expiryMillis(), after.writtenAt(), wallMillis));
+    }
+    for (var all = new Sorted.Merged(each); all.next(); ) {
+      Run run = runs.get(all.run);
+      Stored due = expiringWith(run, all.doc);
+      if (due != null && !visitor.test(new Due(all.key, run.position(all.doc), due))) {
+        return;
+      }
+    }
   }
 
-  /** The same, from another time on. */
-  public boolean visitExpired(long fromMillis, long wallMillis, Predicate<Stored> visitor)
-      throws IOException {
-    return visit(Key.EXPIRY, fromMillis, 0, wallMillis, this::expiringWith, visitor);
+  public void visitExpired(long wallMillis, Predicate<Stored> visitor) throws IOException {
+    visitExpired(null, wallMillis, due -> visitor.test(due.stored()));
+  }
+
+  /** The first that {@link #visitExpired} gives. */
+  public @Nullable Due firstExpired(long wallMillis) throws IOException {
+    List<Due> first = new ArrayList<>(1);
+    visitExpired(null, wallMillis, due -> !first.add(due));
+    return first.isEmpty() ? null : first.getFirst();
+  }
+
+  public boolean isLive(long position) throws IOException {
+    for (Run run : runs) {
+      int doc = run.find(position);
+      if (doc >= 0) {
+        return run.states.isLive(doc);
+      }
+    }
+    return false;
   }
 
   /** The latest time of day, up to a given one, for which {@link #visitExpired} gives nothing. */
@@ -572,7 +603,8 @@ public final class Contents {
     return standInAt(position);
   }
 
-  private @Nullable Stored soundOrStandIn(long position) throws IOException {
+  /** The record at a position as {@link #visitExpired} would give it, if it can be had. */
+  public @Nullable Stored soundOrStandIn(long position) throws IOException {
     for (Run run : runs) {
       int doc = run.find(position);
       if (doc >= 0) {
@@ -587,7 +619,17 @@ public final class Contents {
     return isScarred.test(position) ? new Stored(position, StandIn.of(new byte[0])) : null;
   }
 
-  /** The same for the live posts whose id a later post has taken, even one that has since left. */
+  /** The position of the first post that {@link #visitSuperseded} gives, or 0. */
+  public long firstSuperseded() throws IOException {
+    long[] first = {0};
+    var _ = visitSuperseded(post -> (first[0] = post.position()) == 0);
+    return first[0];
+  }
+
+  /**
+   * Gives the live posts whose id a later post has taken, even one that has since left, for as long
+   * as the visitor says true, and says whether it always did.
+   */
   public boolean visitSuperseded(Predicate<Stored> visitor) throws IOException {
     for (long position : superseded) {
       Stored post = soundOrStandIn(position);

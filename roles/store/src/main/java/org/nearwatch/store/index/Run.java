@@ -165,6 +165,11 @@ abstract sealed class Run permits Tail, IndexSegment {
   abstract void visit(Key key, long least, long after, long most, Visitor visitor)
       throws IOException;
 
+  /** The docs that {@link #visit} would give by their expiries. It lasts until the next change. */
+  Sorted expiries(long least, long after, long most) {
+    return new ExpiryPages(this, least, after, most);
+  }
+
   /** That of its latest record, or 0. Any thread may call. */
   abstract long lastPosition();
 

@@ -178,6 +178,20 @@ final class Tail extends Run {
       }
       return;
     }
+    for (Sorted sorted = liveDocs(key, least, after, most); sorted.next(); ) {
+      if (!visitor.visit(sorted.key, sorted.doc)) {
+        return;
+      }
+    }
+  }
+
+  @Override
+  Sorted expiries(long least, long after, long most) {
+    return liveDocs(Key.EXPIRY, least, after, most);
+  }
+
+  private Sorted liveDocs(Key key, long least, long after, long most) {
+    long[] values = keys(key).elements();
     IntArrayList docs = new IntArrayList();
     long[] firsts = firstExpiries.elements();
     for (int stretch = 0; stretch < firstExpiries.size(); stretch++) {
@@ -197,11 +211,7 @@ final class Tail extends Run {
       }
       firsts[stretch] = key == Key.EXPIRY ? first : firsts[stretch];
     }
-    for (Sorted sorted = inOrder(docs.toIntArray(), values); sorted.next(); ) {
-      if (!visitor.visit(sorted.key, sorted.doc)) {
-        return;
-      }
-    }
+    return inOrder(docs.toIntArray(), values);
   }
 
   @Override
