@@ -169,7 +169,8 @@ public record Edit(
     return is(data, at) && data[at + 1] != 0;
   }
 
-  static boolean is(byte[] data, int at) {
+  /** Whether a record is an edit or a repost. */
+  public static boolean is(byte[] data, int at) {
     return RecordKind.EDIT.isAt(data, at) || RecordKind.REPOST.isAt(data, at);
   }
 
@@ -197,6 +198,15 @@ public record Edit(
 
   /** Throws {@link MalformedException} unless the bytes are an edit that a log can apply. */
   public static Edit read(byte[] data, int at, int length) {
+    Edit edit = readSound(data, at, length);
+    if (!edit.isSound(RecordKind.EDIT.isAt(data, at))) {
+      throw contradiction();
+    }
+    return edit;
+  }
+
+  /** The same for bytes that have been {@link #read} before, as those of an entry have. */
+  public static Edit readSound(byte[] data, int at, int length) {
     WireReader in = new WireReader(data, at + 1, length - 1);
     boolean leads = in.bool();
     long readAt = in.varlong();
@@ -207,12 +217,20 @@ public record Edit(
     List<byte[]> removes = in.list(WireReader::bytes);
     byte[] post = in.bytes();
     byte[] renewal = in.hasMore() ? in.bytes() : null;
-    boolean sound = !in.hasMore() && kept >= 0 && kept <= readAt;
-    sound &= names < 2 || (names == 2 && content != 0 && RecordKind.EDIT.isAt(data, at));
+    if (in.hasMore() || names > 2 || (names == 2 && content == 0)) {
+      throw contradiction();
+    }
+    return new Edit(
+        readAt, id, leads, kept, removes, post.length == 0 ? null : post, renewal, content);
+  }
+
+  /** {@code isEdit} is false for a repost. */
+  private boolean isSound(boolean isEdit) {
+    boolean sound = kept >= 0 && kept <= readAt;
     sound &=
         renewal == null
             || (Renewal.is(renewal, 0, renewal.length) && Renewal.post(renewal, 0) == kept);
-    sound &= RecordKind.EDIT.isAt(data, at) || (post.length > 0 && kept == 0);
+    sound &= isEdit || (post != null && kept == 0 && content == 0);
     long last = 0;
     for (byte[] remove : removes) {
       Records.check(RecordKind.REMOVE, remove, 0, remove.length);
@@ -220,19 +238,18 @@ public record Edit(
       sound &= target > last && target <= readAt;
       last = target;
     }
-    if (post.length > 0
-        && (RecordKind.REVISE.isAt(post, 0) || RecordKind.UNSUBSCRIBE.isAt(post, 0))) {
+    if (post != null && (RecordKind.REVISE.isAt(post, 0) || RecordKind.UNSUBSCRIBE.isAt(post, 0))) {
       Records.check(post, 0, post.length);
-      sound &= RecordKind.EDIT.isAt(data, at) && kept == 0 && removes.isEmpty();
+      sound &= isEdit && kept == 0 && removes.isEmpty();
       sound &= nameOfSearch(Records.target(post, 0)).equals(id);
-    } else if (post.length > 0) {
+    } else if (post != null) {
       Records.check(RecordKind.POST, post, 0, post.length);
     }
-    if (!sound || (id == null && (kept > 0 || post.length > 0))) {
-      throw new MalformedException("an edit contradicts itself");
-    }
-    return new Edit(
-        readAt, id, leads, kept, removes, post.length == 0 ? null : post, renewal, content);
+    return sound && (id != null || (kept == 0 && post == null));
+  }
+
+  private static MalformedException contradiction() {
+    return new MalformedException("an edit contradicts itself");
   }
 
   /** Throws {@link MalformedException} unless the bytes are a write that a log may be sent. */

@@ -83,8 +83,7 @@ final class CheckedWrites {
       PlanChange.fromRecord(data, at, length);
       return;
     }
-    Edit.checkWrite(data, at, length);
-    boolean brings = brings(data, at, length);
+    boolean brings = checkBrings(data, at, length);
     adds |= brings;
     ends |= !brings;
     if (RecordKind.CLAIM.isAt(data, at) || RecordKind.RESPELL.isAt(data, at)) {
@@ -93,16 +92,13 @@ final class CheckedWrites {
   }
 
   /** Whether a write brings a post or a subscription. Others end one, or keep results whole. */
-  private static boolean brings(byte[] data, int at, int length) {
-    return switch (RecordKind.of(data, at)) {
-      case POST, REPOST, SUBSCRIBE -> true;
-      case EDIT -> {
-        byte[] post = Edit.read(data, at, length).post();
-        yield post != null && !RecordKind.UNSUBSCRIBE.isAt(post, 0);
-      }
-      case UNSUBSCRIBE, RESPELL, CLAIM, WIDEN, FILL, SLEEP, KEEP, PLAN, REMOVE, NOTE, REVISE ->
-          false;
-    };
+  private static boolean checkBrings(byte[] data, int at, int length) {
+    if (length > 0 && Edit.is(data, at)) {
+      byte[] post = Edit.read(data, at, length).post();
+      return post != null && !RecordKind.UNSUBSCRIBE.isAt(post, 0);
+    }
+    Edit.checkWrite(data, at, length);
+    return RecordKind.POST.isAt(data, at) || RecordKind.SUBSCRIBE.isAt(data, at);
   }
 
   /** Reads what follows the last write. */

@@ -325,6 +325,7 @@ final class FeedState {
       Effects effects) {
     byte[] data = in.array();
     boolean fresh = !mayKnowAny(new WireReader(data, in.offset(), in.remaining()));
+    @Nullable Edit[] edits = readEdits(new WireReader(data, in.offset(), in.remaining()));
     boolean spent =
         !fresh
             && rules.applyRequestsOnce()
@@ -357,7 +358,9 @@ final class FeedState {
         verdict = Verdict.FENCED;
       } else if (found == RetryKeys.ABSENT) {
         verdict =
-            heldUp ? Verdict.STALE : store(key, check, digest, data, at, length, closed, effects);
+            heldUp
+                ? Verdict.STALE
+                : store(key, check, digest, data, at, length, edits[index], closed, effects);
         heldUp |= verdict == Verdict.STALE && Edit.leads(data, at);
         found = verdict == Verdict.STORED ? ordinal : RetryKeys.ABSENT;
       } else if (keys.isRepeatedBy(found, check, digest)) {
@@ -443,17 +446,40 @@ final class FeedState {
 
   /** Whether any key of this request may be remembered. It also brings them into the cache. */
   private boolean mayKnowAny(WireReader writes) {
-    int fingerprintBytes = Fingerprint.BYTES - (hasDigests ? 0 : Long.BYTES);
     boolean any = false;
     for (int left = writes.varint(); left > 0; left -= RetryKeys.BATCH) {
       int count = Math.min(left, RetryKeys.BATCH);
       for (int i = 0; i < count; i++) {
-        keys.expect(i, Bytes.getLong(writes.array(), writes.skip(fingerprintBytes)));
+        keys.expect(i, Bytes.getLong(writes.array(), writes.skip(fingerprintBytes())));
         writes.skip(writes.varint());
       }
       any |= keys.fetch(count);
     }
     return any;
+  }
+
+  /** A request's edits by index. It also brings the keys that they will need into the cache. */
+  private @Nullable Edit[] readEdits(WireReader writes) {
+    @Nullable Edit[] edits = new Edit[writes.varint()];
+    for (int i = 0; i < edits.length; i++) {
+      writes.skip(fingerprintBytes());
+      int length = writes.varint();
+      int at = writes.skip(length);
+      if (Edit.is(writes.array(), at)) {
+        Edit edit = Edit.readSound(writes.array(), at, length);
+        recent.foresee(edit);
+        if (RecordKind.EDIT.isAt(writes.array(), at)) {
+          keyless.foresee(edit);
+        }
+        edits[i] = edit;
+      }
+    }
+    keys.fetchForeseen();
+    return edits;
+  }
+
+  private int fingerprintBytes() {
+    return Fingerprint.BYTES - (hasDigests ? 0 : Long.BYTES);
   }
 
   private Verdict store(
@@ -463,13 +489,14 @@ final class FeedState {
       byte[] data,
       int at,
       int length,
+      @Nullable Edit edit,
       Set<Integer> closed,
       Effects effects) {
     return switch (RecordKind.of(data, at)) {
       case POST -> storedIf(storePost(key, check, digest, data, at, length));
       case PLAN -> storedIf(storePlan(key, check, data, at, length, effects));
-      case EDIT -> storeEdit(key, check, digest, Edit.read(data, at, length));
-      case REPOST -> storeRepost(key, check, digest, Edit.read(data, at, length));
+      case EDIT -> storeEdit(key, check, digest, Objects.requireNonNull(edit));
+      case REPOST -> storeRepost(key, check, digest, Objects.requireNonNull(edit));
       case CLAIM -> storeClaim(key, check, digest, SourceClaim.read(data, at, length));
       case WIDEN, FILL, SLEEP, KEEP -> storeRefill(key, check, data, at, length);
       case RESPELL ->
@@ -521,8 +548,9 @@ final class FeedState {
       return Verdict.STALE;
     }
     boolean withheld = keyless.mayUndo(edit, plan.level());
-    // Before new rows can push a remove out of the window.
-    List<byte[]> removes = recent.stillDue(edit.removes(), read);
+    // Before new rows can push a remove out of the window. Only a sweep can have lost any.
+    List<byte[]> removes =
+        edit.id() == null ? recent.stillDue(edit.removes(), read) : edit.removes();
     for (KeylessEdits.Trace trace : keyless.tracesOf(edit, withheld)) {
       append(trace.key(), trace.check(), 0, 0, trace.lane(), Records.note(), 0, 1);
     }
@@ -578,9 +606,11 @@ final class FeedState {
 
   /** Its gateway had yet to hear of the level, and no alert could be judged from it. */
   private boolean lacksOldAttributes(Edit edit) {
-    return plan.level() >= Records.SEARCH_LEVEL
-        && edit.post() != null
-        && edit.removes().stream().anyMatch(remove -> Removal.hasOnlyCodes(remove, 0));
+    boolean any = false;
+    for (byte[] remove : edit.removes()) {
+      any |= Removal.hasOnlyCodes(remove, 0);
+    }
+    return any && edit.post() != null && plan.level() >= Records.SEARCH_LEVEL;
   }
 
   private Verdict storeRefill(long key, long check, byte[] data, int at, int length) {
@@ -597,9 +627,17 @@ final class FeedState {
     }
     // Before the fill's own row can push a remove out of the window.
     byte[] fill = Arrays.copyOfRange(data, at, at + length);
+    Fill.strike(fill, 0, length, this::foreseeRemove);
+    keys.fetchForeseen();
     Fill.strike(fill, 0, length, post -> recent.removed(post, read));
     append(key, check, 0, 0, 0, fill, 0, length);
     return Verdict.STORED;
+  }
+
+  /** It strikes nothing. */
+  private boolean foreseeRemove(long post) {
+    keys.foresee(RecentWrites.keyOfRemove(post));
+    return false;
   }
 
   /**

@@ -38,6 +38,17 @@ final class KeylessEdits {
     this.keys = keys;
   }
 
+  /** See {@link RecentWrites#foresee}. */
+  void foresee(Edit edit) {
+    Edit.Name id = edit.id();
+    if (id != null) {
+      keys.foresee(keyOfTurn(id));
+    }
+    if (edit.content() != 0) {
+      keys.foresee(edit.content());
+    }
+  }
+
   /** Whether it would change something, an equal one came before, and another write came since. */
   boolean mayUndo(Edit edit, int level) {
     Edit.Name id = edit.id();

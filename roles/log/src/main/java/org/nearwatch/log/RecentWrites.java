@@ -42,6 +42,26 @@ final class RecentWrites {
     return Terms.mix(post ^ RENEWED);
   }
 
+  /** Names to {@link RetryKeys#foresee} what judging and storing this edit will need. */
+  void foresee(Edit edit) {
+    Edit.Name id = edit.id();
+    if (id != null) {
+      keys.foresee(id.key());
+      keys.foresee(keyOfPut(id));
+    }
+    if (edit.kept() > 0) {
+      foreseeChanges(edit.kept());
+    }
+    for (byte[] remove : edit.removes()) {
+      foreseeChanges(Removal.post(remove, 0));
+    }
+  }
+
+  private void foreseeChanges(long post) {
+    keys.foresee(keyOfRemove(post));
+    keys.foresee(keyOfRenewal(post));
+  }
+
   /** Whether all records after this ordinal are remembered. */
   boolean reachBackTo(long ordinal) {
     return ordinal >= keys.oldest() - 1;
@@ -74,10 +94,14 @@ final class RecentWrites {
   }
 
   private boolean overtook(Edit edit, Edit.Name id, long afterOrdinal) {
+    for (byte[] remove : edit.removes()) {
+      if (changed(Removal.post(remove, 0), afterOrdinal)) {
+        return true;
+      }
+    }
     return keys.find(id.key(), id.check(), afterOrdinal) != RetryKeys.ABSENT
         || keys.find(keyOfPut(id), id.check(), afterOrdinal) != RetryKeys.ABSENT
-        || (edit.kept() > 0 && changed(edit.kept(), afterOrdinal))
-        || stillDue(edit.removes(), afterOrdinal).size() < edit.removes().size();
+        || (edit.kept() > 0 && changed(edit.kept(), afterOrdinal));
   }
 
   /**

@@ -60,6 +60,8 @@ final class RetryKeys {
   private final long salt;
   private final long[] fetching = new long[BATCH];
   private final long[] expected = new long[BATCH];
+  private final long[] foreseen = new long[BATCH];
+  private int foreseenCount;
   private int window;
 
   /** By number, modulo a power of two. */
@@ -137,6 +139,24 @@ final class RetryKeys {
       }
     }
     return equal < 0;
+  }
+
+  /**
+   * Says that a key will soon be added, or be looked for among the newest rows. Either needs only
+   * its bucket, and {@link #fetchForeseen} waits for many of those at once. It changes no answer.
+   */
+  void foresee(long key) {
+    foreseen[foreseenCount++] = key;
+    if (foreseenCount == BATCH) {
+      fetchForeseen();
+    }
+  }
+
+  void fetchForeseen() {
+    for (int i = 0; i < foreseenCount; i++) {
+      foreseen[i] = buckets[bucket(foreseen[i])];
+    }
+    foreseenCount = 0;
   }
 
   private int keepRemembered(int count) {
