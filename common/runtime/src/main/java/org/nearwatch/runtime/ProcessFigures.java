@@ -22,6 +22,7 @@ public final class ProcessFigures implements Node {
   /** Well over the 20 ms at which the collector aims, so that its usual pauses do not count. */
   private static final long STALL_MILLIS = 50;
 
+  private final WarmUp warmUp;
   private final OperatingSystemMXBean system =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
   private final long machineCores =
@@ -40,6 +41,9 @@ public final class ProcessFigures implements Node {
     this.role = role;
     this.loop = loop;
     this.folder = folder;
+    warmUp =
+        new WarmUp(
+            ManagementFactory.getCompilationMXBean()::getTotalCompilationTime, loop.nowMillis());
     probedAtMillis = loop.nowMillis();
     loop.every(PROBE_MILLIS, this::probe);
   }
@@ -58,6 +62,7 @@ public final class ProcessFigures implements Node {
     role.report(status);
     status
         .figure(Signal.UPTIME_SECONDS, ManagementFactory.getRuntimeMXBean().getUptime() / 1e3)
+        .figure(Signal.WARMING_UP, warmUp.isUnderWay(loop.nowMillis()) ? 1 : 0)
         .figure(Signal.MACHINE_CORES, machineCores)
         .figure(Signal.LOOP_CPU_SECONDS_TOTAL, loop.cpuNanos() / 1e9)
         .figure("loop_stalls_total", stalls)

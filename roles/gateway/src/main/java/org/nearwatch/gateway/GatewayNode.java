@@ -192,7 +192,8 @@ public final class GatewayNode implements Node {
     changer = new PlanChanger(loop, plans, writer);
     singles = new WriteCoalescer(loop, writer::append);
     storeProgress = new StoreProgress(store);
-    shares = new FairShare(loop, this::progress, writer::mayBeAbandoned);
+    shares =
+        new FairShare(loop, this::progress, writer::mayBeAbandoned, this::credit, writer::grant);
     loop.every(REVIEW_MILLIS, this::reviewLag);
     loop.every(REVIEW_MILLIS, this::vouchForPlan);
     loop.every(ROSTER_MILLIS, this::reviewGroups);
@@ -624,6 +625,11 @@ public final class GatewayNode implements Node {
     storeProgress.review(
         writer.position(), plans.plan().hasStore() && shares.demand() > SLIGHT_USE);
     shares.review();
+  }
+
+  /** Without a leader nothing competes, and a request may as well wait for one in the writer. */
+  private long credit() {
+    return writer.hasLeader() ? writer.credit() : writer.grant();
   }
 
   private FairShare.Headway progress() {

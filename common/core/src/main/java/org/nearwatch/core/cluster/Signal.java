@@ -17,6 +17,8 @@ public enum Signal {
 
   /** How long the process has run. */
   UPTIME_SECONDS,
+  /** 1 while its process has lately spent much time on compiling its code, and so is slow. */
+  WARMING_UP,
   /** How many log nodes its cluster file has. */
   LOG_NODES_LISTED,
   MACHINE_CORES,

@@ -11,7 +11,6 @@ import org.nearwatch.feed.WriteFence;
 import org.nearwatch.gateway.GatewayNode;
 import org.nearwatch.gateway.LateWrites;
 import org.nearwatch.gateway.Problem;
-import org.nearwatch.gateway.json.Answers;
 import org.nearwatch.gateway.json.Limits;
 import org.nearwatch.gateway.json.SourceJson;
 
@@ -76,7 +75,7 @@ final class WriteSender {
         /* isRun= */ true,
         outcomes -> {
           if (!outcomes.isEmpty() && outcomes.getFirst().status() == Outcome.Status.OVER_SHARE) {
-            refused.accept(Answers.overShare());
+            refused.accept(Problem.busy(outcomes.getFirst().reason()));
           } else {
             SecondAsks.settle(writes, outcomes, again, then);
           }

@@ -47,7 +47,7 @@ public final class Answers {
       case UNSERVED -> Problem.unavailable(outcome.reason());
       case DISK_FULL -> Problem.unavailable(outcome.reason() + "; nothing was stored");
       case NO_STORE -> Problem.unavailable(outcome.reason() + "; nothing was stored");
-      case OVER_SHARE -> outcome.reason().isEmpty() ? overShare() : Problem.busy(outcome.reason());
+      case OVER_SHARE -> Problem.busy(outcome.reason());
       case OUTDATED ->
           Problem.unavailable(
               "the cluster's format level changed while this write was on its way; nothing was"
@@ -83,12 +83,6 @@ public final class Answers {
         "the source may have another writer: it was claimed after the position given, or the log"
             + " cannot rule that out, as after a restore; nothing was stored";
     return new Problem(409, detail, feedEnd).marked("fenced");
-  }
-
-  public static Problem overShare() {
-    return Problem.busy(
-        "this caller's writes are coming faster than its share of the cluster can match them;"
-            + " nothing was stored");
   }
 
   /** The id of a write that is in the feed. */

@@ -11,8 +11,8 @@ final class Account {
 
   /**
    * What a caller may add in place of a refusal, once in the time that a request may wait: 3% of a
-   * node. So a cluster that has just started, and is slow for all, refuses no small request. A
-   * pool's connections share it.
+   * node. So a cluster that is slow for all for a while refuses no small request. A pool's
+   * connections share it.
    */
   private static final double OVERDRAFT_MILLIS = 120;
 
@@ -32,10 +32,16 @@ final class Account {
   private long greedyUntilMillis;
   private long refusedUntilMillis = Long.MIN_VALUE;
 
+  /** Since when its line has been too long without a break, or the end of time. */
+  long jammedSinceMillis = Long.MAX_VALUE;
+
   /** That of what it has lately sent, fading. */
   double sent;
 
-  /** The part of that which went whole and at once. */
+  /** The same for what it has asked to send. */
+  double offered;
+
+  /** The same for what went whole and at once. */
   double sentFreely;
 
   /** The most that this part has been, fading slowly. */
@@ -138,6 +144,11 @@ final class Account {
     return price;
   }
 
+  /** The most that its own bills allow for that, whatever other callers' writes cost. */
+  double highestPrice() {
+    return (billed + DOUBT_MILLIS) / estimate;
+  }
+
   /** The time that its unmatched writes will take. */
   double debt() {
     return unmatched * price;
@@ -215,6 +226,7 @@ final class Account {
             usuallySent * ShareLedger.FORGET_MILLIS / (ShareLedger.FORGET_MILLIS + millis));
     double kept = ShareLedger.RATE_MEMORY_MILLIS / (ShareLedger.RATE_MEMORY_MILLIS + millis);
     sent *= kept;
+    offered *= kept;
     sentFreely *= kept;
     setGreedy(isGreedy && nowMillis < greedyUntilMillis);
   }

@@ -3,17 +3,23 @@ package org.nearwatch.gateway.share;
 import static org.nearwatch.gateway.share.FeedQueue.LONGEST_WAY_MILLIS;
 
 import org.nearwatch.core.cluster.Roster;
+import org.nearwatch.core.cluster.Signal;
 
 /**
  * How much unmatched work a gateway's callers may have, in milliseconds of the busiest nodes' time.
  *
  * <pre>
- * budget = slack + lag × half the time that other writes leave those nodes
+ * budget = slack + way × all their time + (lag − way) × half their time
  * </pre>
  *
- * <p>When the nodes are never idle, the lag is the unmatched work itself, and so settles at twice
- * the slack. Callers who need under half of that time fit in the budget at any lag, so a stall or a
- * distant link does not hold them up. When the budget is used up, those who owe most wait.
+ * <p>Their time is what the nodes report: the part that went into this gateway's writes, and what
+ * is spare. The way is the part of the lag that is no queue at those nodes, since it was spent
+ * before the log answered, or stood while they had time to spare. Holding writes back cannot
+ * shorten it.
+ *
+ * <p>When the nodes are never idle, the rest of the lag is the unmatched work itself, and so
+ * settles at twice the slack. Callers who need under half of the time fit in the budget at any lag,
+ * so a stall does not hold them up. When the budget is used up, those who owe most wait.
  */
 final class Allowance {
   /** It must cover the way through the log and back, or the nodes would run dry. */
@@ -28,7 +34,7 @@ final class Allowance {
 
   private static final double SURE_SHARE_ALONE = 0.75;
 
-  /** What is left for a gateway however busy the others keep the nodes. */
+  /** What is left for a gateway however much of the feed's queue the others have. */
   private static final double LEAST_PART = 0.05;
 
   /** The estimate that a new caller may have under way: 40 posts of 900 bytes, or 900 of 40. */
@@ -58,12 +64,23 @@ final class Allowance {
   /** Below this, a cluster has no use for refusals. */
   private static final double IDLE = 1.0 / 3;
 
+  /** A node that is busier may have a queue. With less than three quarters it has none. */
+  private static final double FULL = 0.9;
+
+  private static final double NO_QUEUE = 0.75;
+
+  /** A load that would take less of a warm node is worth some seconds of lag on a cold one. */
+  private static final double MODEST = 0.25;
+
   private final ShareLedger ledger;
   private final Billing billing;
   private final WriterCount writers;
   private final FeedQueue queue = new FeedQueue();
+  private final Least logMillis = new Least();
+  private final Least standingMillis = new Least();
   private double budget;
   private double lagMillis;
+  private double wayMillis;
   private double trustMillis;
   private long reviewedAtMillis;
 
@@ -80,7 +97,7 @@ final class Allowance {
   private double promptWrites;
 
   private long overloadMillis;
-  private boolean isRestarting;
+  private boolean isWarmingUp;
 
   Allowance(ShareLedger ledger, WriterCount writers) {
     this.writers = writers;
@@ -91,7 +108,14 @@ final class Allowance {
   void read(Roster roster) {
     billing.read(roster);
     writers.read(roster);
-    isRestarting = Restarts.areUnderWay(roster);
+    isWarmingUp =
+        roster.sightings().values().stream()
+            .anyMatch(each -> each.up() && each.status().get(Signal.WARMING_UP) > 0);
+  }
+
+  /** Notes how long the log, and any lookups before it, took for a piece. */
+  void onStored(long tookMillis, long nowMillis) {
+    logMillis.note((double) tookMillis, nowMillis);
   }
 
   private boolean hasOneWriter() {
@@ -99,30 +123,27 @@ final class Allowance {
   }
 
   /** The lag at which greedy callers settle. */
-  double aimMillis() {
+  private double aimMillis() {
     return hasOneWriter() ? AIM_ALONE_MILLIS : AIM_MILLIS;
+  }
+
+  /** What was matched within this time may be sent again on top of the usual. */
+  double trustedMillis() {
+    return aimMillis() + wayMillis;
   }
 
   void review(FairShare.Headway headway, long nowMillis) {
     queue.review(headway.matched(), headway.end(), nowMillis);
     reviewedAtMillis = nowMillis;
     lagMillis = ledger.lagMillis(nowMillis);
-    long standstill = ledger.standstillMillis(nowMillis);
-    double ours = Math.clamp(ledger.use() + billing.spare(), LEAST_PART, 1);
-    double hadMillis =
-        ledger.use() * lagMillis
-            + billing.spare() * Math.min(lagMillis, (double) (LONGEST_WAY_MILLIS + standstill));
-    double sure = hasOneWriter() ? SURE_SHARE_ALONE : SURE_SHARE;
-    // With the root, the gateway that takes most of the time is the first to run out.
-    double slack = (1 - sure) * aimMillis() * (hasOneWriter() ? ours : Math.sqrt(ours));
-    budget =
-        slack
-            + Math.min(
-                sure * Math.min(hadMillis, lagMillis), MOST_GROWTH * ledger.demand() * lagMillis);
-    if (hasOneWriter() && lagMillis < AIM_ALONE_MILLIS) {
-      // Among many nodes one is always full, as in a move. It matters only once a queue forms.
-      budget = Math.max(budget, (1 - billing.busiestRole()) * LONGEST_WAY_MILLIS);
-    }
+    standingMillis.note(lagMillis, nowMillis);
+    double standstill = (double) ledger.standstillMillis(nowMillis);
+    double idle = Math.min(1, billing.spare() / (1 - NO_QUEUE));
+    double way =
+        Math.max(
+            Math.min(lagMillis, logMillis.value()), idle * (standingMillis.value() - standstill));
+    wayMillis = Math.max(0, way - AIM_MILLIS);
+    budget = isColdAndModest() ? LONGEST_QUEUE_MILLIS / writers.gateways() : budget(standstill);
     part =
         Math.clamp(
             (double) ledger.queuedWrites() / (double) Math.max(1, queue.length()), LEAST_PART, 1);
@@ -142,8 +163,31 @@ final class Allowance {
     }
     trustMillis =
         FIRST_TRUST_MILLIS
-            * Math.max(1, part * StrictMath.pow(2, lagMillis / TRUST_DOUBLES_MILLIS));
+            * Math.max(
+                1 + wayMillis / AIM_MILLIS,
+                part * StrictMath.pow(2, lagMillis / TRUST_DOUBLES_MILLIS));
     level = fairLevel();
+  }
+
+  /** Cold code gets faster by being run, and no refusal would make it so sooner. */
+  private boolean isColdAndModest() {
+    return isWarmingUp && ledger.warmDemand() * writers.gateways() < MODEST;
+  }
+
+  private double budget(double standstillMillis) {
+    double spare = billing.spare();
+    // With less than an even part, a gateway's light callers would wait for another's flood.
+    double use = Math.max(ledger.use(), (1 - spare) / writers.gateways());
+    double sure = hasOneWriter() ? SURE_SHARE_ALONE : SURE_SHARE;
+    double slack = (1 - sure) * aimMillis() * Math.min(1, use + spare);
+    double had =
+        use * lagMillis + spare * Math.min(lagMillis, LONGEST_WAY_MILLIS + standstillMillis);
+    double rest = (1 - sure) * ledger.use() + spare / writers.gateways();
+    double sum = slack + sure * Math.min(had, lagMillis) + rest * wayMillis;
+    // Among many nodes one is always full, as in a move. It matters only once a queue forms.
+    return hasOneWriter() && lagMillis < AIM_ALONE_MILLIS
+        ? Math.max(sum, (1 - billing.busiestRole()) * LONGEST_WAY_MILLIS)
+        : sum;
   }
 
   private boolean isShort() {
@@ -171,7 +215,7 @@ final class Allowance {
 
   /** What a caller may add to its debt now, if so many callers in all are waiting to. */
   double room(Account account, int rivals) {
-    double equalPart = budget / (ledger.debtors().size() + rivals);
+    double equalPart = account.isGreedy() ? 0 : budget / (ledger.debtors().size() + rivals);
     double share = Math.max((budget - ledger.debt()) / rivals, equalPart - account.debt());
     Account writer = account.writer();
     return Math.min(
@@ -190,42 +234,16 @@ final class Allowance {
   private double trustLeft(Account account) {
     return trustMillis
         - account.unmatched
-        + account.matchedWithin(aimMillis(), reviewedAtMillis)
+        + account.matchedWithin(trustedMillis(), reviewedAtMillis)
         + account.billedRate() * MOST_GROWTH * lagMillis;
   }
 
   /**
    * Whether a write that can wait no longer had better go than be refused. With one writer, a few
-   * overloaded nodes among many idle ones are left to the planner. With several, the nodes may be
-   * idle for a stall, after which the others would have to wait for all that went meanwhile.
+   * overloaded nodes among many idle ones are left to the planner.
    */
-  boolean hasIdleTime(Account account, double millis) {
-    return hasOneWriter()
-        ? billing.busiestRole() < IDLE
-        : billing.busiestNode() < IDLE
-            && account.writer().debt() + millis <= SURE_SHARE * part * lagMillis;
-  }
-
-  /** Whether a writer would still need under half of the time, however small the budget is. */
-  boolean isSure(Account account, double millis) {
-    return account.writer().debt() + millis <= LONGEST_WAY_MILLIS + SURE_SHARE * part * lagMillis;
-  }
-
-  /**
-   * Whether a restart keeps callers waiting, and not their own writes. If it were those, holding
-   * them would have ended the lag, and what waits would take the nodes longer than it has waited.
-   * What is owed says little of that, since a stall leaves all that went during it owed.
-   */
-  boolean isRestartToBlame(Submission request, double waitingMillis) {
-    double movingMillis = lagMillis - (double) ledger.standstillMillis(reviewedAtMillis);
-    boolean isBesideToken = !hasOneWriter() && request.account().isToken();
-    double unowedMillis =
-        isBesideToken ? 0 : FairShare.PATIENCE_MILLIS - ledger.debt() * writers.gateways();
-    return isRestarting
-        && lagMillis > LONGEST_WAY_MILLIS
-        && (queueTakes(request.rest().size()) || (isShort() && movingMillis < LONGEST_QUEUE_MILLIS))
-        && waitingMillis * writers.gateways()
-            <= SURE_SHARE * lagMillis + Math.max(LONGEST_WAY_MILLIS, unowedMillis);
+  boolean hasIdleTime() {
+    return hasOneWriter() && billing.busiestRole() < IDLE;
   }
 
   /** Whether the feed's queue has room for so many more of this gateway's writes. */
@@ -248,14 +266,14 @@ final class Allowance {
     return account.writer().sent < MOST_GROWTH * account.writer().usuallySent;
   }
 
-  /** How much of the lag that callers settle at there is now, from 0 to 1. */
+  /** From 0 to 1: whether a router or a matcher says that it is full, and writes queue for it. */
   double fullness() {
-    return Math.min(1, lagMillis / AIM_MILLIS);
+    return Math.min(1, Math.min(queuedMillis() / AIM_MILLIS, billing.busiestMatching() / FULL));
   }
 
-  /** The part of the lag that is the writes of a caller's writer. */
-  double queuedMillis(Account account) {
-    return Math.min(lagMillis, account.writer().debt() * writers.gateways());
+  /** The part of the lag that writes spend in a queue at the nodes. */
+  double queuedMillis() {
+    return lagMillis - wayMillis;
   }
 
   /** By how much so many writes would lengthen that queue. */

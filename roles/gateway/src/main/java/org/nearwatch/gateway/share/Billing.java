@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.nearwatch.core.cluster.Bill;
 import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Roster;
 
 /**
@@ -29,7 +30,7 @@ final class Billing {
   private final ShareLedger ledger;
   private Map<String, Long> lastRead = Map.of();
   private double spare = 1;
-  private double busiestNode;
+  private double busiestMatching;
   private double busiestRole;
 
   Billing(ShareLedger ledger) {
@@ -44,7 +45,12 @@ final class Billing {
         workers.add(new Worker(each.status(), speaks, speaks ? busy(each.status().bills()) : 1));
       }
     }
-    busiestNode = workers.stream().mapToDouble(Worker::busy).max().orElse(0);
+    busiestMatching =
+        workers.stream()
+            .filter(each -> each.status().node().role() != Role.STORE)
+            .mapToDouble(Worker::busy)
+            .max()
+            .orElse(0);
     busiestRole =
         workers.stream()
             .collect(
@@ -108,8 +114,9 @@ final class Billing {
     return spare;
   }
 
-  double busiestNode() {
-    return busiestNode;
+  /** How busy the busiest router or matcher is. */
+  double busiestMatching() {
+    return busiestMatching;
   }
 
   /** How busy the routers, the matchers or the stores are on average, whichever is most. */

@@ -1,9 +1,9 @@
 package org.nearwatch.gateway.share;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,24 +14,27 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.feed.Edit;
+import org.nearwatch.feed.FeedWriter;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Outcome.Status;
 import org.nearwatch.feed.Write;
 
 /**
- * Lets each caller's writes into the feed as fast as its share of the cluster can match them. The
- * log would take them all, and then everybody's results would wait behind them.
+ * Lets each caller's writes into the feed as fast as its share of the cluster can store and match
+ * them. Otherwise everybody's results would wait behind them.
  *
- * <p>A caller owes the time that its unmatched writes will take. While that is over its {@link
- * Allowance}, its requests wait here, and others go past. A large one goes in pieces, in order.
- * What is still waiting when its time is up is refused. Confined to the node's loop.
+ * <p>A request waits here, while others go past, for the log's credit ({@link LogShare}), for its
+ * caller's share of the nodes' time ({@link Allowance}), or for what its subscribes will cost later
+ * ({@link SubscribePace}, {@link BulkPace}). A large one goes in pieces, in order. What is still
+ * waiting when its time is up is refused, with the {@link Hold reason}. Confined to the node's
+ * loop.
  */
 public final class FairShare {
   /** It leaves the last piece a second of the time that a request may take. */
@@ -40,8 +43,11 @@ public final class FairShare {
   /** No pause or surge holds a request for so long. */
   private static final long GREEDY_MILLIS = 1000;
 
-  /** More than prices are wrong by, and than two floods' backlogs swing. */
-  private static final int FAR_HEAVIER = 4;
+  /** Results are promised within this time, so a line that stays longer is an overload. */
+  static final long FRESH_MILLIS = 2000;
+
+  /** The patience in an overload. What is stored after this wait still shows in time. */
+  private static final long SHED_MILLIS = 500;
 
   /** While somebody waits. Positions come no more often. */
   private static final long REVIEW_MILLIS = 10;
@@ -49,11 +55,7 @@ public final class FairShare {
   /** About one request to the log. */
   private static final int PIECE_BYTES = 512 << 10;
 
-  /** The log sends no bills. One caller may fill half of what a gateway has under way to it. */
-  private static final int UNANSWERED_BYTES = 2 << 20;
-
   private static final Outcome UNKNOWN = new Outcome(Status.UNKNOWN, 0, null);
-  private static final Outcome OVER_SHARE = new Outcome(Status.OVER_SHARE, 0, null);
 
   /** Sends writes to the log. */
   public interface Log {
@@ -76,6 +78,7 @@ public final class FairShare {
   private final ShareLedger ledger;
   private final Allowance allowance;
   private final WriterCount writers = new WriterCount();
+  private final LogShare logShare;
   private final BulkPace bulk;
   private final SubscribePace pace;
 
@@ -85,6 +88,10 @@ public final class FairShare {
   /** Those of them who wait for their {@link SubscribePace}, and so want little of the budget. */
   private final Set<Account> paced = new HashSet<>();
 
+  /** What the first of each line waited for at the last review. */
+  private final Set<Hold> holds = EnumSet.noneOf(Hold.class);
+
+  private final Map<Hold, Long> heldMillis = new EnumMap<>(Hold.class);
   private boolean reviewIsDue;
   private long reviewedAtMillis;
   private long held;
@@ -93,8 +100,16 @@ public final class FairShare {
    * Makes one that knows of no caller.
    *
    * @param mayBeAbandoned says of a request of some age whether its caller may have given it up
+   * @param credit see {@link FeedWriter#credit}
+   * @param grant see {@link FeedWriter#grant}
    */
-  public FairShare(Loop loop, Supplier<Headway> headway, LongPredicate mayBeAbandoned) {
+  public FairShare(
+      Loop loop,
+      Supplier<Headway> headway,
+      LongPredicate mayBeAbandoned,
+      LongSupplier credit,
+      LongSupplier grant) {
+    logShare = new LogShare(credit, grant, loop.nowMillis());
     this.loop = loop;
     this.headway = headway;
     this.mayBeAbandoned = mayBeAbandoned;
@@ -124,6 +139,8 @@ public final class FairShare {
     }
     WriterCount.Writer writer = WriterCount.of(payer, writes);
     Account account = ledger.accountOf(payer, writer, purpose, loop.nowMillis());
+    double estimate = writes.stream().mapToDouble(Estimate::millis).sum();
+    account.offered += estimate;
     offer(
         new Submission(
             account,
@@ -131,7 +148,8 @@ public final class FairShare {
             purpose,
             writes,
             Write.countSearches(writes),
-            writes.stream().mapToDouble(Estimate::millis).sum(),
+            estimate,
+            FeedWriter.bytesOf(writes),
             beganMillis,
             isAwaited,
             log,
@@ -149,15 +167,19 @@ public final class FairShare {
 
   /** To be called every few ticks. */
   public void review() {
+    long millis = loop.nowMillis() - reviewedAtMillis;
     reviewedAtMillis = loop.nowMillis();
     Headway now = headway.get();
-    ledger.advance(now.matched(), allowance.aimMillis(), reviewedAtMillis);
+    ledger.advance(now.matched(), allowance.trustedMillis(), reviewedAtMillis);
     allowance.review(now, reviewedAtMillis);
     bulk.review(now.slowestCopyMillis(), reviewedAtMillis);
     pace.review(allowance.overloadMillis(), allowance.fullness(), paced, reviewedAtMillis);
     if (!waiting.isEmpty()) {
       serveWaiting();
     }
+    holds.clear();
+    waiting.values().forEach(line -> holds.add(holdOf(line.element())));
+    holds.forEach(hold -> heldMillis.merge(hold, millis, Long::sum));
   }
 
   /** The part of a node's time that the callers have lately asked for. */
@@ -172,6 +194,9 @@ public final class FairShare {
         .figure("callers_waiting", waiting.size())
         .figure("requests_held_total", held)
         .figure("unmatched_work_millis", Math.round(ledger.debt()));
+    for (Hold hold : Hold.values()) {
+      status.figure(hold.figure, heldMillis.getOrDefault(hold, 0L) / 1e3);
+    }
   }
 
   private void offer(Submission request) {
@@ -214,7 +239,7 @@ public final class FairShare {
 
   private double room(Submission request, int rivals) {
     Account account = request.account();
-    if (account.unansweredBytes >= UNANSWERED_BYTES
+    if (!logTakes(request)
         || bulk.holds(request.subscribes())
         || pace.room(account, request.rest()) == 0) {
       return 0;
@@ -222,6 +247,19 @@ public final class FairShare {
     double room = allowance.room(account, rivals);
     double next = Estimate.millis(request.writes().get(request.outcomes().size()));
     return room >= next * account.price() || account.unmatchedWrites == 0 ? room : 0;
+  }
+
+  private boolean logTakes(Submission request) {
+    return logShare.takes(request.account(), request.bytes(), loop.nowMillis());
+  }
+
+  private Hold holdOf(Submission held) {
+    if (isPaced(held)) {
+      return pace.holdOf(held.account(), held.rest());
+    } else if (bulk.holds(held.subscribes())) {
+      return Hold.COPY;
+    }
+    return logTakes(held) ? Hold.SHARE : Hold.LOG;
   }
 
   private void reviewSoon() {
@@ -238,7 +276,11 @@ public final class FairShare {
 
   private void serveWaiting() {
     List<Map.Entry<Account, Queue<Submission>>> callers = new ArrayList<>(waiting.entrySet());
-    callers.sort(Comparator.comparingDouble(each -> each.getKey().debt()));
+    callers.sort(
+        Comparator.comparingDouble(
+            holds.contains(Hold.LOG)
+                ? each -> each.getKey().unansweredBytes + each.getValue().element().bytes()
+                : each -> each.getKey().debt()));
     List<Submission> overdue = new ArrayList<>();
     paced.clear();
     callers.stream()
@@ -256,15 +298,21 @@ public final class FairShare {
         sendPiece(next, room(next, Math.max(1, rivals)));
       }
       requests.stream().limit(1).forEach(this::noteCrowding);
+      noteJam(caller.getKey(), requests);
       rivals -= paced.contains(caller.getKey()) ? 0 : 1;
     }
     waiting.values().removeIf(Queue::isEmpty);
     paced.retainAll(waiting.keySet());
-    if (!overdue.isEmpty()) {
-      double wantedMillis = wantedMillis(overdue);
-      overdue.forEach(request -> settle(request, wantedMillis));
-    }
+    overdue.forEach(this::settle);
     reviewSoon();
+  }
+
+  private void noteJam(Account line, Queue<Submission> requests) {
+    long now = loop.nowMillis();
+    boolean isLong =
+        requests.stream().anyMatch(each -> now - each.beganMillis() >= FRESH_MILLIS)
+            && !(allowance.hasIdleTime() && logTakes(requests.element()));
+    line.jammedSinceMillis = isLong ? Math.min(now, line.jammedSinceMillis) : Long.MAX_VALUE;
   }
 
   private boolean isPaced(Submission request) {
@@ -273,8 +321,9 @@ public final class FairShare {
 
   private void noteCrowding(Submission held) {
     if (held.purpose() == Purpose.POSTING && allowance.isUsual(held.account())) {
-      long waitedMillis = allowance.isTight() ? loop.nowMillis() - held.beganMillis() : 0;
-      pace.onCrowded(waitedMillis + allowance.queuedMillis(held.account()));
+      long waitedMillis =
+          allowance.isTight() && logTakes(held) ? loop.nowMillis() - held.beganMillis() : 0;
+      pace.onCrowded(waitedMillis + allowance.queuedMillis());
     }
   }
 
@@ -284,15 +333,23 @@ public final class FairShare {
         || (held.account().goesFirst() && allowance.isLarge(held.millis()));
   }
 
+  private boolean isOverdue(Submission request) {
+    return loop.nowMillis() - request.beganMillis() >= patienceMillis(request)
+        || isAbandoned(request);
+  }
+
   /**
    * Posts that are being refused anyway wait only briefly. Or they would fill their client's
    * connections, and the rest would queue there, to come long after the overload has ended.
    */
-  private boolean isOverdue(Submission request) {
-    boolean isShed =
-        request.purpose() == Purpose.POSTING && request.account().isBeingRefused(loop.nowMillis());
-    long patienceMillis = isShed ? GREEDY_MILLIS : PATIENCE_MILLIS;
-    return loop.nowMillis() - request.beganMillis() >= patienceMillis || isAbandoned(request);
+  private long patienceMillis(Submission request) {
+    if (request.purpose() != Purpose.POSTING) {
+      return PATIENCE_MILLIS;
+    } else if (request.account().isBeingRefused(loop.nowMillis())) {
+      return SHED_MILLIS;
+    }
+    boolean isJammed = lineOf(request).jammedSinceMillis <= loop.nowMillis() - FRESH_MILLIS;
+    return isJammed ? FRESH_MILLIS : PATIENCE_MILLIS;
   }
 
   private boolean isAbandoned(Submission request) {
@@ -300,24 +357,18 @@ public final class FairShare {
         || mayBeAbandoned.test(loop.nowMillis() - request.beganMillis());
   }
 
-  /** What is left of these requests and of all that wait. */
-  private double wantedMillis(List<Submission> overdue) {
-    return andAllThatWait(overdue).mapToDouble(Submission::restMillis).sum();
-  }
-
-  private void settle(Submission request, double wantedMillis) {
+  private void settle(Submission request) {
     if (isAbandoned(request)) {
       request.end(UNKNOWN);
-    } else if (mayFinish(request, wantedMillis)
-        && request.account().unansweredBytes < UNANSWERED_BYTES) {
+    } else if (logTakes(request) && mayFinish(request)) {
       sendPiece(request, Double.POSITIVE_INFINITY, request.rest().size());
     } else {
       request.account().markRefused(loop.nowMillis());
-      request.end(OVER_SHARE);
+      request.end(holdOf(request).refusal());
     }
   }
 
-  private boolean mayFinish(Submission request, double wantedMillis) {
+  private boolean mayFinish(Submission request) {
     int rest = request.rest().size();
     double millis = request.millisFrom(request.outcomes().size());
     if (!request.outcomes().isEmpty() && waiting.isEmpty() && allowance.mayFinish(rest, millis)) {
@@ -326,25 +377,9 @@ public final class FairShare {
       return false;
     }
     Account account = request.account();
-    if ((allowance.isSure(account, millis) && isFarLighterThanAnother(request))
-        || allowance.isRestartToBlame(request, wantedMillis)) {
-      return true;
-    }
     return allowance.queueTakes(rest)
-        ? allowance.hasIdleTime(account, millis) || account.takeOverdraft(millis, loop.nowMillis())
+        ? allowance.hasIdleTime() || account.takeOverdraft(millis, loop.nowMillis())
         : account.takeOverdraft(Math.max(millis, allowance.queueMillis(rest)), loop.nowMillis());
-  }
-
-  private Stream<Submission> andAllThatWait(List<Submission> requests) {
-    return Stream.concat(requests.stream(), waiting.values().stream().flatMap(Queue::stream));
-  }
-
-  private boolean isFarLighterThanAnother(Submission request) {
-    Map<Long, Double> wanted = new HashMap<>();
-    andAllThatWait(List.of(request))
-        .forEach(each -> wanted.merge(each.writer().id(), each.millis(), Double::sum));
-    return FAR_HEAVIER * wanted.getOrDefault(request.writer().id(), 0.0)
-        < Collections.max(wanted.values());
   }
 
   private void sendPiece(Submission request, double roomMillis) {
@@ -370,11 +405,18 @@ public final class FairShare {
     if (to - from == writes.size() && !waiting.containsKey(lineOf(request))) {
       request.account().writer().sentFreely += estimate;
     }
-    ShareLedger.Piece piece =
-        ledger.send(request.account(), to - from, estimate, bytes, loop.nowMillis());
+    ShareLedger.Piece piece = ledger.send(request.account(), to - from, estimate, loop.nowMillis());
+    long logBytes = FeedWriter.bytesOf(writes.subList(from, to));
+    logShare.sent(request.account(), logBytes, loop.nowMillis());
     request
         .log()
-        .append(writes.subList(from, to), outcomes -> onAnswered(request, piece, outcomes));
+        .append(
+            writes.subList(from, to),
+            outcomes -> {
+              logShare.answered(request.account(), logBytes, piece.sentAtMillis);
+              allowance.onStored(loop.nowMillis() - piece.sentAtMillis, loop.nowMillis());
+              onAnswered(request, piece, outcomes);
+            });
   }
 
   private void onAnswered(Submission request, ShareLedger.Piece piece, List<Outcome> outcomes) {
@@ -390,14 +432,14 @@ public final class FairShare {
     if (last > 0) {
       pace.stored(request.account(), request.rest().subList(0, outcomes.size()), first, last);
     } else if (outcomes.getLast().isInFeed()) {
-      request.account().onMatched(piece.estimate, allowance.aimMillis(), loop.nowMillis());
+      request.account().onMatched(piece.estimate, allowance.trustedMillis(), loop.nowMillis());
     }
     request.outcomes().addAll(outcomes);
     Outcome stop = Outcome.firstStop(outcomes);
     if (stop != null || request.outcomes().size() == request.writes().size()) {
       request.end(stop == null ? outcomes.getLast() : stop);
     } else if (isOverdue(request)) {
-      settle(request, wantedMillis(List.of(request)));
+      settle(request);
     } else {
       offer(request);
     }

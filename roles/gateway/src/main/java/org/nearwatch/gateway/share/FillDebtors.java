@@ -1,5 +1,6 @@
 package org.nearwatch.gateway.share;
 
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -17,15 +18,18 @@ final class FillDebtors {
   private static final int MOST_SPANS = 50_000;
 
   /** A subscribe that no matcher has named by then has been filled, or is nobody's burden. */
-  static final long UNNAMED_MILLIS = 1500;
+  private static final long UNNAMED_MILLIS = 1500;
 
-  private record Span(long last, Account writer) {}
+  private record Span(long last, Account writer, long storedAtMillis) {}
 
   private final NavigableMap<Long, Span> byFirst = new TreeMap<>();
+
   private final Map<Account, Integer> samples = new LinkedHashMap<>();
 
-  /** No result that began to wait before this time still did at the last reports. */
+  /** By the last reports, the subscribes that were stored before this time have been filled. */
   private long filledThroughMillis;
+
+  private boolean areAny;
 
   static boolean needsFill(Write write) {
     byte[] record = write.subject();
@@ -34,8 +38,8 @@ final class FillDebtors {
         : RecordKind.SUBSCRIBE.isAt(record, 0) && SubscribeFacts.existing(record, 0);
   }
 
-  void note(Account writer, long first, long last) {
-    byFirst.put(first, new Span(last, writer));
+  void note(Account writer, long first, long last, long nowMillis) {
+    byFirst.put(first, new Span(last, writer, nowMillis));
     if (byFirst.size() > MOST_SPANS) {
       byFirst.pollFirstEntry();
     }
@@ -46,42 +50,62 @@ final class FillDebtors {
    * who merely waits behind a flood, a mass removal or a rebuild is none.
    */
   void read(Roster roster, int gateways, long nowMillis) {
-    filledThroughMillis =
+    long[] arrears =
         roster.sightings().values().stream()
-            .filter(each -> each.up() && each.status().says(Signal.SHORT_WAIT_MILLIS))
-            .mapToLong(
-                each ->
-                    nowMillis
-                        - each.ageMillis()
-                        - (long) each.status().get(Signal.SHORT_WAIT_MILLIS))
-            .min()
-            .orElse(nowMillis - UNNAMED_MILLIS);
+            .filter(Roster.Sighting::up)
+            .flatMapToLong(each -> Arrays.stream(each.status().arrears()))
+            .sorted()
+            .toArray();
+    areAny = arrears.length > 0 && arrears[arrears.length - 1] > 0;
+    filledThroughMillis = filledThrough(roster, arrears, nowMillis);
     samples.clear();
-    int all = 0;
-    for (Roster.Sighting each : roster.sightings().values()) {
-      for (long position : each.up() ? each.status().arrears() : new long[0]) {
-        all++;
-        Map.Entry<Long, Span> entry = byFirst.floorEntry(position);
-        if (entry != null && position <= entry.getValue().last()) {
-          samples.merge(entry.getValue().writer(), 1, Integer::sum);
-        }
+    for (long position : arrears) {
+      Map.Entry<Long, Span> entry = byFirst.floorEntry(position);
+      if (entry != null && position <= entry.getValue().last()) {
+        samples.merge(entry.getValue().writer(), 1, Integer::sum);
       }
     }
     int here = samples.values().stream().mapToInt(Integer::intValue).sum();
     int writers = samples.size();
-    if (2 * here * gateways < all) {
+    if (2 * here * gateways < arrears.length) {
       samples.clear();
     }
     samples.values().removeIf(count -> 2 * count * writers < here);
+  }
+
+  /**
+   * Matchers fill in order, so their arrears show how far they have come. A few that are stuck, and
+   * results that wait for another cause, say nothing of that.
+   */
+  private long filledThrough(Roster roster, long[] arrears, long nowMillis) {
+    long[] subscribes = Arrays.stream(arrears).filter(position -> position > 0).toArray();
+    if (subscribes.length > 0) {
+      Map.Entry<Long, Span> span = byFirst.floorEntry(subscribes[subscribes.length / 4]);
+      span = span == null ? byFirst.firstEntry() : span;
+      return span == null ? nowMillis : span.getValue().storedAtMillis();
+    }
+    long unnamed = nowMillis - UNNAMED_MILLIS;
+    return roster.sightings().values().stream()
+        .filter(each -> each.up() && each.status().says(Signal.SHORT_WAIT_MILLIS))
+        .mapToLong(
+            each ->
+                nowMillis - each.ageMillis() - (long) each.status().get(Signal.SHORT_WAIT_MILLIS))
+        .map(since -> Math.max(since, unnamed))
+        .min()
+        .orElse(unnamed);
+  }
+
+  /** Whether the matchers name any subscribes, here or elsewhere. */
+  boolean areAny() {
+    return areAny;
   }
 
   boolean has(Account writer) {
     return samples.containsKey(writer);
   }
 
-  /** How long ago the oldest of a writer's subscribes that may still wait was stored. */
-  long lagMillis(Account writer, long nowMillis) {
-    long millis = nowMillis - filledThroughMillis;
-    return has(writer) ? millis : Math.min(UNNAMED_MILLIS, millis);
+  /** How long ago the oldest subscribes that may still wait were stored. */
+  long lagMillis(long nowMillis) {
+    return nowMillis - filledThroughMillis;
   }
 }

@@ -36,19 +36,17 @@ final class ShareLedger {
     private final Account account;
     final double estimate;
     private final int writes;
-    private final int bytes;
-    private final long sentAtMillis;
+    final long sentAtMillis;
     private long first;
     private long last;
     private long matchedAtMillis;
     private double billed;
     private boolean isOpen;
 
-    private Piece(Account account, int writes, double estimate, int bytes, long sentAtMillis) {
+    private Piece(Account account, int writes, double estimate, long sentAtMillis) {
       this.writes = writes;
       this.account = account;
       this.estimate = estimate;
-      this.bytes = bytes;
       this.sentAtMillis = sentAtMillis;
     }
   }
@@ -78,6 +76,7 @@ final class ShareLedger {
   private long matched;
   private double recentCost;
   private double use;
+  private double warmDemand;
   private long billsReach;
   private long billedThrough;
   private long movedAtMillis;
@@ -104,15 +103,14 @@ final class ShareLedger {
     return new Account(pool.price(), pool);
   }
 
-  Piece send(Account account, int writes, double estimate, int bytes, long nowMillis) {
+  Piece send(Account account, int writes, double estimate, long nowMillis) {
     movedAtMillis = debtors.isEmpty() ? nowMillis : movedAtMillis;
-    Piece piece = new Piece(account, writes, estimate, bytes, nowMillis);
+    Piece piece = new Piece(account, writes, estimate, nowMillis);
     unansweredWrites += writes;
     owedWrites += writes;
     unanswered.add(piece);
     debtors.add(account);
     account.owe(estimate, writes);
-    account.unansweredBytes += bytes;
     debt += estimate * account.price();
     recentCost += estimate * account.price();
     lastMillisEach = estimate * account.price() / writes;
@@ -123,7 +121,6 @@ final class ShareLedger {
   void answered(Piece piece, long first, long last) {
     unanswered.remove(piece);
     unansweredWrites -= piece.writes;
-    piece.account.unansweredBytes -= piece.bytes;
     piece.first = first;
     piece.last = last;
     if (last == 0) {
@@ -229,11 +226,16 @@ final class ShareLedger {
       pool.age(millis, nowMillis);
     }
     recentCost = 0;
+    double offeredCost = 0;
+    double leastPrice = everyone.price();
     for (Account account : accounts.values()) {
       account.reprice(everyone.price(), kept);
       account.age(millis, nowMillis);
       recentCost += account.sent * account.price();
+      offeredCost += account.offered * account.price();
+      leastPrice = Math.min(leastPrice, account.writer().highestPrice());
     }
+    warmDemand = offeredCost / Math.max(1, leastPrice) / RATE_MEMORY_MILLIS;
     debt = debtors.stream().mapToDouble(Account::debt).sum();
     if (!isStalled(nowMillis)) {
       measureUse(nowMillis);
@@ -301,6 +303,14 @@ final class ShareLedger {
   /** The part of a node's time that all callers have lately asked for. */
   double demand() {
     return recentCost / RATE_MEMORY_MILLIS;
+  }
+
+  /**
+   * The same for all that they have offered, if the cheapest writer's writes cost their estimate.
+   * Cold code makes every writer dear, and a flood only its own.
+   */
+  double warmDemand() {
+    return warmDemand;
   }
 
   /** A node that works at or before this position keeps nobody waiting. */

@@ -15,6 +15,7 @@ record Submission(
     List<Write> writes,
     int subscribes,
     double estimate,
+    long bytes,
     long beganMillis,
     BooleanSupplier isAwaited,
     FairShare.Log log,
@@ -34,11 +35,6 @@ record Submission(
   /** What all its writes cost. */
   double millis() {
     return account.price() * estimate;
-  }
-
-  /** About what the unanswered ones cost. */
-  double restMillis() {
-    return millis() * (writes.size() - outcomes.size()) / writes.size();
   }
 
   /** What its writes cost, from one of them on. */

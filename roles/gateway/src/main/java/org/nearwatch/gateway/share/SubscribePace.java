@@ -1,5 +1,6 @@
 package org.nearwatch.gateway.share;
 
+import static org.nearwatch.gateway.share.FairShare.FRESH_MILLIS;
 import static org.nearwatch.gateway.share.FeedQueue.LONGEST_WAY_MILLIS;
 
 import java.util.LinkedHashMap;
@@ -21,9 +22,6 @@ import org.nearwatch.feed.Write;
  * once. When none waits, a slow moment has left no trace. See journal/door-windows.md.
  */
 final class SubscribePace {
-  /** Results are promised within this time. */
-  private static final long FRESH_MILLIS = 2000;
-
   /** While posts are this late, only the churn gets in. At half of it, four times as many do. */
   private static final double CHURN_ONLY_MILLIS = 1500;
 
@@ -135,11 +133,12 @@ final class SubscribePace {
     byEntrance.forEach(
         (entrance, windows) -> {
           windows.young *= kept;
-          windows.unfilled.review(debtors.lagMillis(entrance.writer(), nowMillis), nowMillis);
+          windows.unfilled.review(debtors.lagMillis(nowMillis), nowMillis);
           if (debtors.has(entrance.writer())
-              || (owesFills(windows)
+              || (debtors.areAny()
+                  && owesFills(windows)
                   && held.stream().anyMatch(each -> each.writer().equals(entrance.writer())))) {
-            windows.owesFillsUntilMillis = nowMillis + FillDebtors.UNNAMED_MILLIS;
+            windows.owesFillsUntilMillis = nowMillis + FRESH_MILLIS;
           }
         });
   }
@@ -171,6 +170,15 @@ final class SubscribePace {
     return count;
   }
 
+  /** Which window is full, for writes that have not all got {@link #room}. */
+  Hold holdOf(Account account, List<Write> writes) {
+    Entrance entrance = Entrance.of(account, writes);
+    Windows windows = byEntrance.get(entrance);
+    return windows != null && roomForNewcomers(entrance, windows) < Write.countSearches(writes)
+        ? Hold.POSTS
+        : Hold.FILLS;
+  }
+
   private double roomForNewcomers(Entrance entrance, Windows windows) {
     return Math.min(
         churns * BulkPace.CHURN_A_MILLI * YOUNG_MILLIS / gateways - windows.young,
@@ -194,7 +202,7 @@ final class SubscribePace {
   /** Takes the first and the last position that some writes have got. */
   void stored(Account account, List<Write> writes, long first, long last) {
     if (writes.stream().anyMatch(FillDebtors::needsFill)) {
-      debtors.note(account.writer(), first, last);
+      debtors.note(account.writer(), first, last, reviewedAtMillis);
     }
   }
 }

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Roster;
+import org.nearwatch.feed.FeedWriter;
 import org.nearwatch.feed.Write;
 
 /**
@@ -14,7 +15,7 @@ import org.nearwatch.feed.Write;
  * for each length of write, and the {@link Account#isGreedy greedy} ones among them as another.
  */
 final class WriterCount {
-  /** The lengths are under 256 bytes of words, under 4,096, and more. */
+  /** The lengths are under 256 bytes of words, more, and 4,096 bytes or more with all data. */
   private static final int SHORT_BYTES = 256;
 
   private static final int LONG_BYTES = 4096;
@@ -53,7 +54,8 @@ final class WriterCount {
 
   private static int byLength(List<Write> writes) {
     long bytes = writes.stream().mapToLong(Estimate::wordBytes).sum() / writes.size();
-    return bytes < SHORT_BYTES ? 1 : bytes < LONG_BYTES ? 2 : 3;
+    boolean isLong = FeedWriter.bytesOf(writes) / writes.size() >= LONG_BYTES;
+    return isLong ? 3 : bytes < SHORT_BYTES ? 1 : 2;
   }
 
   void read(Roster roster) {

@@ -29,6 +29,7 @@ class BurstSharesTest {
     "false, 3",
     "true, 1.5",
     "false, 1.5",
+    "true, 1.2",
     "false, 1.2"
   })
   void postsAreFreshFourSecondsAfterABurstThatKeptTheNodesBusy(boolean hasKey, double capacities) {

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.nearwatch.core.record.Records;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Outcome.Status;
 import org.nearwatch.feed.Write;
@@ -474,17 +473,6 @@ class FairShareTest {
     pipeline.run(10);
     assertThat(flood.refused).isPositive();
     assertThat(removals.worstAnswerMillis).isLessThan(30);
-  }
-
-  @Test
-  void oneCallerFillsOnlyPartOfTheWayToASlowLog() {
-    pipeline.logMillis = 1000;
-    Write bulky = new Write(Records.post(0, 0, new byte[1], new byte[16_000]), null);
-    Poster flood = pipeline.new Poster(bulky, 0).greedily(64, 100);
-    pipeline.run(30);
-    flood.sent = 0;
-    pipeline.run(1);
-    assertThat(flood.sent * 16_000).isBetween(1L << 20, 3L << 20);
   }
 
   @Test

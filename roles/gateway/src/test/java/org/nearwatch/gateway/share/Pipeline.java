@@ -3,7 +3,10 @@ package org.nearwatch.gateway.share;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -16,9 +19,12 @@ import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscribeFacts;
+import org.nearwatch.feed.FeedWriter;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Outcome.Status;
 import org.nearwatch.feed.Write;
+import org.nearwatch.feed.WriteProtocol;
 import org.nearwatch.testkit.SimWorld;
 
 /**
@@ -104,9 +110,38 @@ final class Pipeline {
     }
   }
 
+  /** A gateway's way to the log, whose leader grants all an even part of 0.4 s of its work. */
+  private final class LogLine {
+    private long openBytes;
+
+    long grant() {
+      return Math.clamp(
+          (long) (0.4 * logBytesASecond / gateways.size()),
+          WriteProtocol.LEAST_CREDIT_BYTES,
+          WriteProtocol.MOST_CREDIT_BYTES);
+    }
+
+    void append(List<Write> writes, Runnable stored) {
+      long bytes = FeedWriter.bytesOf(writes);
+      double now = (double) loop.nowMillis();
+      openBytes += bytes;
+      logFreeAtMillis = Math.max(logFreeAtMillis, now) + 1e3 * (double) bytes / logBytesASecond;
+      loop.schedule(
+          logMillis + (long) (logFreeAtMillis - now),
+          () -> {
+            openBytes -= bytes;
+            stored.run();
+          });
+    }
+  }
+
+  private record Unfilled(long position, long sinceMillis) {}
+
   private record Report(NodeStatus status, long atMillis) {}
 
-  final SimWorld world = new SimWorld(1);
+  /** The seed sets how late each report is heard. {@code -Dshares.seed=2} tries another. */
+  final SimWorld world = new SimWorld(Long.getLong("shares.seed", 1));
+
   final Loop loop = world.node(new Address("gateways", 1)).boot().loop();
   final List<FairShare> gateways = new ArrayList<>();
   final Copy best = new Copy(1);
@@ -120,8 +155,16 @@ final class Pipeline {
   /** How long a write is on its way from the log to the copies, however few there are. */
   int wayMillis;
 
-  /** How long the first matcher's process has run. */
-  int uptimeSeconds = 86_400;
+  /** Whether the first matcher says that it is compiling its code. */
+  boolean isWarmingUp;
+
+  /** How many results of subscribes with {@code existing} the store fills, in their order. */
+  int fillsASecond = 1_000_000;
+
+  /** Whether some old result, of no caller here, waits for the store all the time. */
+  boolean hasStuckResult;
+
+  double logBytesASecond = Double.POSITIVE_INFINITY;
 
   int idleMatchers;
   boolean billsShowTheLoad = true;
@@ -130,6 +173,9 @@ final class Pipeline {
   Status status = Status.STORED;
 
   private final List<Copy> copies = new ArrayList<>(List.of(best));
+  private final Map<FairShare, LogLine> logLines = new HashMap<>();
+  private final ArrayDeque<Unfilled> unfilled = new ArrayDeque<>();
+  private double logFreeAtMillis;
   private List<Report> heard = List.of();
   private long end;
   private long told;
@@ -140,8 +186,16 @@ final class Pipeline {
 
   Pipeline(int gatewayCount) {
     for (int i = 0; i < gatewayCount; i++) {
-      FairShare gateway = new FairShare(loop, this::headway, _ -> gatewaysWerePaused);
+      LogLine line = new LogLine();
+      FairShare gateway =
+          new FairShare(
+              loop,
+              this::headway,
+              _ -> gatewaysWerePaused,
+              () -> line.grant() - line.openBytes,
+              line::grant);
       gateways.add(gateway);
+      logLines.put(gateway, line);
       loop.every(50, gateway::review);
       loop.every(250, () -> gateway.read(roster()));
     }
@@ -168,6 +222,9 @@ final class Pipeline {
   }
 
   private void tell() {
+    for (int i = 0; i < fillsASecond / (1000 / POSITION_MILLIS) && !unfilled.isEmpty(); i++) {
+      unfilled.remove();
+    }
     if (loop.nowMillis() - toldAtMillis >= stepMillis) {
       told = best.matched;
       toldAtMillis = loop.nowMillis();
@@ -185,7 +242,8 @@ final class Pipeline {
     for (Copy copy : copies) {
       all.add(node("copy" + all.size(), Role.MATCHER).bills(copy.closeBill()));
     }
-    all.getFirst().figure(Signal.UPTIME_SECONDS, uptimeSeconds);
+    all.getFirst().figure(Signal.WARMING_UP, isWarmingUp ? 1 : 0);
+    reportFills(all.getFirst());
     for (int i = 0; i < idleMatchers; i++) {
       Bill none = new Bill(last.number(), REPORT_MILLIS, 0, new long[0]);
       all.add(node("m" + i, Role.MATCHER).bills(List.of(none)));
@@ -197,6 +255,16 @@ final class Pipeline {
     List<Report> reports =
         all.stream().map(each -> new Report(each.build(), loop.nowMillis())).toList();
     loop.schedule(world.random().nextInt(REPORT_MILLIS), () -> heard = reports);
+  }
+
+  private void reportFills(NodeStatus.Builder matcher) {
+    long waitMillis = unfilled.isEmpty() ? 0 : loop.nowMillis() - unfilled.getFirst().sinceMillis();
+    matcher.figure(Signal.SHORT_WAIT_MILLIS, hasStuckResult ? loop.nowMillis() : waitMillis);
+    if (unfilled.size() > fillsASecond / 2 && (hasStuckResult || waitMillis >= 500)) {
+      long[] oldest = unfilled.stream().limit(4096).mapToLong(Unfilled::position).toArray();
+      matcher.arrears(
+          IntStream.range(0, 32).mapToLong(i -> oldest[i * oldest.length / 32]).toArray());
+    }
   }
 
   private static NodeStatus.Builder node(String name, Role role) {
@@ -224,6 +292,13 @@ final class Pipeline {
         new Write(Records.subscribe(0, 0, 1, new byte[20], new byte[0]), null), millisEach);
   }
 
+  /** The same with {@code existing}, so that each also needs a fill. */
+  Poster newcomers(double millisEach) {
+    SubscribeFacts facts = SubscribeFacts.plain(1, true, 1);
+    return new Poster(
+        new Write(Records.subscribe(0, 0, 1, new byte[20], facts, new byte[0]), null), millisEach);
+  }
+
   /** One whose withdrawals take the matcher so long. */
   Poster withdrawer(double millisEach) {
     return new Poster(Write.draft(new byte[] {1}, null, null, new byte[0]), millisEach);
@@ -239,6 +314,13 @@ final class Pipeline {
     boolean hasLeft;
     long sent;
     long refused;
+
+    /** What it was told at its last refusal. */
+    String reason = "";
+
+    /** From sending to a refusal. */
+    long worstRefusalMillis;
+
     double usedMillis;
 
     /** Requests that took longer than the log does. */
@@ -268,6 +350,7 @@ final class Pipeline {
       worstMillis = 0;
       worstLagMillis = 0;
       worstAnswerMillis = 0;
+      worstRefusalMillis = 0;
     }
 
     /** Each request under way then has a connection to itself. */
@@ -306,29 +389,33 @@ final class Pipeline {
     }
 
     void send(int count, long beganMillis, Consumer<List<Outcome>> done) {
+      FairShare gateway = through.get(turn++ % through.size());
+      LogLine line = Objects.requireNonNull(logLines.get(gateway));
       FairShare.Log log =
           (writes, answered) -> {
             sent += writes.size();
-            loop.schedule(logMillis, () -> answered.accept(store(writes.size(), beganMillis)));
+            line.append(writes, () -> answered.accept(store(writes.size(), beganMillis)));
           };
       Payer payer = hasKey ? caller : connect();
-      through
-          .get(turn++ % through.size())
-          .send(
-              payer,
-              Collections.nCopies(count, write),
-              beganMillis,
-              () -> !hasLeft,
-              log,
-              outcomes -> {
-                if (!hasKey) {
-                  idleConnections.add(payer);
-                }
-                slow += loop.nowMillis() - beganMillis > logMillis + 1 ? 1 : 0;
-                refused += outcomes.stream().filter(each -> !each.isInFeed()).count();
-                worstAnswerMillis = Math.max(worstAnswerMillis, loop.nowMillis() - beganMillis);
-                done.accept(outcomes);
-              });
+      gateway.send(
+          payer,
+          Collections.nCopies(count, write),
+          beganMillis,
+          () -> !hasLeft,
+          log,
+          outcomes -> {
+            if (!hasKey) {
+              idleConnections.add(payer);
+            }
+            slow += loop.nowMillis() - beganMillis > logMillis + 1 ? 1 : 0;
+            refused += outcomes.stream().filter(each -> !each.isInFeed()).count();
+            worstAnswerMillis = Math.max(worstAnswerMillis, loop.nowMillis() - beganMillis);
+            if (!outcomes.getLast().isInFeed()) {
+              reason = outcomes.getLast().reason();
+              worstRefusalMillis = Math.max(worstRefusalMillis, loop.nowMillis() - beganMillis);
+            }
+            done.accept(outcomes);
+          });
     }
 
     private List<Outcome> store(int count, long beganMillis) {
@@ -336,9 +423,13 @@ final class Pipeline {
         return Collections.nCopies(count, new Outcome(status, 1, null));
       }
       double millis = millisEach;
+      boolean needsFill = FillDebtors.needsFill(write);
       Consumer<Work> done =
           work -> {
             usedMillis += millis;
+            if (needsFill) {
+              unfilled.add(new Unfilled(best.matched, loop.nowMillis()));
+            }
             worstMillis = Math.max(worstMillis, loop.nowMillis() - beganMillis);
             worstLagMillis = Math.max(worstLagMillis, loop.nowMillis() - work.ackedAtMillis());
           };

@@ -7,7 +7,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.gateway.share.Pipeline.Poster;
-import org.nearwatch.testkit.KnownBug;
 
 /** Nobody is refused for a lag that comes from a restart or a delay, and a flood still is. */
 class RestartSharesTest {
@@ -40,9 +39,6 @@ class RestartSharesTest {
 
   /** Writes cost fifty times as much for 8 s, as in a cluster that has just started. */
   @Test
-  @KnownBug(
-      value = "a cluster whose code is not compiled yet refuses modest writers",
-      failsWith = "[writes refused]")
   void aColdSpellThatLeavesResultsUnderTenSecondsLateRefusesNobody() {
     long refused = 0;
     for (int log : new int[] {100, 600}) {
@@ -59,7 +55,7 @@ class RestartSharesTest {
     Poster posts = pipeline.poster(300, 0.05).withoutKey().steadily(50);
     pipeline.run(20);
 
-    pipeline.uptimeSeconds = 10;
+    pipeline.isWarmingUp = true;
     pipeline.speed = 0.02;
     pipeline.logMillis = logMillis;
     pipeline.wayMillis = wayMillis;
@@ -78,9 +74,6 @@ class RestartSharesTest {
   }
 
   @Test
-  @KnownBug(
-      value = "in a restart, a token's writes are refused if they would delay another token's",
-      failsWith = "[writes refused]")
   void norIfThoseNeedThreeQuartersOfIt() {
     assertTokensAreNotRefused(0.08);
   }
@@ -97,7 +90,7 @@ class RestartSharesTest {
   @ParameterizedTest
   @ValueSource(ints = {800, 1000, 5000})
   void aFloodDoesNotKeepUpTheLagOfARestart(int aSecond) {
-    pipeline.uptimeSeconds = 10;
+    pipeline.isWarmingUp = true;
     Poster other = pipeline.poster(60, 0.015).steadily(20_000);
     pipeline.poster(900, 1).steadily(aSecond);
     pipeline.run(10);
@@ -112,10 +105,42 @@ class RestartSharesTest {
     assertThat(other.worstMillis).isLessThan(2000);
   }
 
+  /** 800 posts a second for a matcher of 200. */
+  @Test
+  void aLoadThatNoBillShowsIsUnderFifteenSecondsBehindInARestartToo() {
+    pipeline.isWarmingUp = true;
+    pipeline.billsShowTheLoad = false;
+    Poster posts = pipeline.poster(60, 5).steadily(800);
+
+    pipeline.run(100);
+
+    assertThat(posts.worstLagMillis).isLessThan(15_000);
+  }
+
+  /** It is small by its size, but unlike the other's its writes are dear. */
+  @ParameterizedTest
+  @CsvSource({"true, 300", "false, 2000"})
+  void aDearFloodDoesNotPassForColdCode(boolean hasKeys, long mostMillis) {
+    pipeline.isWarmingUp = true;
+    Poster other = pipeline.poster(300, 0.07).steadily(1000);
+    Poster flood = pipeline.poster(60, 1).steadily(1500);
+    if (!hasKeys) {
+      other.withoutKey();
+      flood.withoutKey();
+    }
+    pipeline.run(10);
+    other.forget();
+
+    pipeline.run(30);
+
+    assertThat(other.worstMillis).isLessThan(mostMillis);
+    assertThat(flood.refused).isPositive();
+  }
+
   private void restart(double speed, int log, int way) {
     pipeline.run(20);
 
-    pipeline.uptimeSeconds = 10;
+    pipeline.isWarmingUp = true;
     pipeline.speed = speed;
     pipeline.logMillis = log;
     pipeline.wayMillis = way;
@@ -144,7 +169,7 @@ class RestartSharesTest {
   @CsvSource({"1, 800", "1, 1000", "1, 5000", "2, 800", "8, 800", "8, 5000"})
   void aFloodDuringARestartIsRefusedAndLeavesOthersFresh(int gateways, int aSecond) {
     pipeline = new Pipeline(gateways);
-    pipeline.uptimeSeconds = 10;
+    pipeline.isWarmingUp = true;
     Poster other = pipeline.poster(60, 0.015).steadily(20_000);
     pipeline.run(10);
 

@@ -161,6 +161,63 @@ class SurgeSharesTest {
     assertThat(posts.worstMillis).isLessThan(2000);
   }
 
+  /**
+   * As just after a mass wake. The store is slow for 2 s, and then has time for twice the surge.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 6})
+  void aSurgeIsNotHeldToTheFillsOfASlowMoment(int gateways) {
+    pipeline = new Pipeline(gateways);
+    pipeline.hasStuckResult = true;
+    Poster subscribes = pipeline.newcomers(0.002).steadily(500);
+    pipeline.run(10);
+
+    pipeline.fillsASecond = 1000;
+    subscribes.aSecond = 9000;
+    pipeline.run(2);
+    pipeline.fillsASecond = 18_000;
+    pipeline.run(8);
+    subscribes.forget();
+    pipeline.run(1);
+
+    assertThat(subscribes.refused).isZero();
+    assertThat(subscribes.worstMillis).as("by its end").isLessThan(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 6})
+  void newcomersBeyondTheStoreGetAllItsFillsThoughAnOldResultIsStuck(int gateways) {
+    pipeline = new Pipeline(gateways);
+    pipeline.hasStuckResult = true;
+    pipeline.fillsASecond = 10_000;
+    Poster subscribes = pipeline.newcomers(0.002).steadily(20_000);
+    pipeline.run(10);
+    subscribes.sent = 0;
+
+    pipeline.run(30);
+
+    assertThat(subscribes.sent).isBetween(30 * 9000L, 30 * 11_000L);
+    assertThat(subscribes.reason).contains("wait for the store");
+  }
+
+  /** Results are late by the way that they take, and no router or matcher is half busy. */
+  @Test
+  void aSurgeIsNotHeldForPostsThatAreLateOnIdleMatchers() {
+    pipeline.logMillis = 400;
+    pipeline.wayMillis = 1400;
+    Poster posts = pipeline.poster(40, 0.007).steadily(58_000);
+    Poster subscribes = pipeline.subscriber(0.002).steadily(2500);
+    subscribes.caller = posts.caller;
+    pipeline.run(20);
+    subscribes.forget();
+
+    subscribes.aSecond = 32_500;
+    pipeline.run(10);
+
+    assertThat(subscribes.refused).isZero();
+    assertThat(subscribes.worstAnswerMillis).isLessThan(2000);
+  }
+
   @Test
   void aFloodOfPostsIsNoReasonToHoldASurge() {
     Poster subscribes = pipeline.subscriber(0.005).steadily(2500);
