@@ -170,10 +170,17 @@ public final class RouteClient {
     }
   }
 
-  /** Whether the group's route is open, exact, and at or near the newest tick. */
+  /**
+   * Whether the group's route is open, exact, and at or near the newest tick. None is while a
+   * matcher loads its checkpoints. Were the newest served at once, routers would do every new tick
+   * for those, and again in the others' pass.
+   */
   public boolean isCaughtUp(int group) {
     ClientRoute route = routes.get(group);
-    return route != null && route.caughtUp && route.position >= route.exactAt;
+    return route != null
+        && route.caughtUp
+        && route.position >= route.exactAt
+        && !window.isGathering();
   }
 
   /**

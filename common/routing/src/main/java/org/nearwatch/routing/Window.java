@@ -62,6 +62,11 @@ final class Window {
     this.pool = pool;
   }
 
+  /** Whether the first pass may yet go back for an older copy, and leave the others standing. */
+  boolean isGathering() {
+    return !hasKeptUp && isLoading.getAsBoolean();
+  }
+
   int ticks() {
     return Math.clamp(WINDOW_BYTES / (1 + usualBytes), LEAST_TICKS, RouteProtocol.WINDOW_TICKS);
   }

@@ -244,6 +244,7 @@ final class RoutingCluster {
     final List<String> events = new ArrayList<>();
     final List<Integer> served = new ArrayList<>();
     int mostTermsInABatch;
+    boolean loading;
     boolean held;
     boolean heldByEachStep;
     private final Map<Integer, Copy> copies = new TreeMap<>();
@@ -316,6 +317,11 @@ final class RoutingCluster {
         copy.tick = step.tick();
         copy.stepEnds.add(step.tick());
       }
+    }
+
+    @Override
+    public boolean isLoading() {
+      return loading;
     }
 
     @Override
