@@ -41,6 +41,7 @@ import org.slf4j.LoggerFactory;
  *   usable    given to others only    it runs until one of them says that it has the group
  *   broken    not given to this one   its files stay as long, or see Forebears, and lend their bodies
  *   too large given to this matcher   it waits on the disk, and after a while is fetched too
+ *   replaying given to this matcher   with a store, after a while it is fetched too
  *   nothing   given to this matcher   wait for an ancestor, else fetch, else rebuild from the feed
  * </pre>
  *
@@ -266,7 +267,7 @@ final class Reconciler implements GroupFetcher.Listener, Handover.Listener, Recl
     for (Group group : lacking()) {
       List<Copy> ancestors =
           group.parents().isEmpty() ? List.of() : ancestors(group.id(), group.bornAt());
-      if (ancestors.stream().allMatch(matching::isOverdue)) {
+      if (ancestors.stream().allMatch(this::isStuck)) {
         fetched.add(group.id());
       }
       Copy own = copies.get(group.id());
@@ -279,12 +280,20 @@ final class Reconciler implements GroupFetcher.Listener, Handover.Listener, Recl
     }
     for (Copy copy : copies.all()) {
       Group group = plan.groups().get(copy.group);
-      if (group != null && group.holder(self) != null && matching.isOverdue(copy)) {
+      if (group != null && group.holder(self) != null && isStuck(copy)) {
         fetched.add(copy.group);
       }
     }
     rebuilder.keepOnly(plan, rebuilt);
     fetcher.want(plan, fetched);
+  }
+
+  /**
+   * Whether a fetch may be quicker. A replay has only the routers' spare time, and may never end.
+   * Without a store a fetch brings every post of every result too, which a replay has on its disk.
+   */
+  private boolean isStuck(Copy copy) {
+    return matching.isOverdue(copy) || (plan.hasStore() && matching.lingers(copy));
   }
 
   private boolean isInGrace() {
@@ -352,13 +361,16 @@ final class Reconciler implements GroupFetcher.Listener, Handover.Listener, Recl
   public void onFetched(Engine engine, GroupCheckpoint checkpoint) {
     Copy present = copies.get(checkpoint.group());
     boolean relieves =
-        present != null && matching.isOverdue(present) && checkpoint.position() >= present.position;
+        present != null && isStuck(present) && checkpoint.position() >= present.position;
     if ((copies.hasUsable(checkpoint.group()) && !relieves)
         || copies.halfFrom(checkpoint.group()) != null) {
       storage.delete(checkpoint);
       return;
     }
     LOG.debug("fetched group {} at position {}", checkpoint.group(), checkpoint.position());
+    if (present != null && present.isRunning()) {
+      matching.stop(present);
+    }
     Copy copy = Copy.stored(checkpoint);
     copies.put(copy);
     matching.start(copy, engine);
