@@ -1,7 +1,5 @@
 package org.nearwatch.router;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,7 +7,6 @@ import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.Node;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
-import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Room;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.TimeSheet;
@@ -79,9 +76,7 @@ public final class RouterNode implements Node {
     loop = env.loop();
     sheet = new TimeSheet(loop);
     run = loop.random().nextLong();
-    logs = new ArrayList<>(cluster.logAddresses());
-    int index = cluster.withRole(Role.ROUTER).indexOf(self);
-    Collections.rotate(logs, index < 0 ? self.name().hashCode() : index);
+    logs = cluster.logAddressesFor(self);
     maxKeptBytes = cluster.settings().get(Setting.ROUTER_RING_BYTES);
     completeAtMillis = loop.nowMillis();
     parts = new Parts();

@@ -3,7 +3,6 @@ package org.nearwatch.store;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalInt;
@@ -280,9 +279,7 @@ final class FeedFollowers {
     boolean hasTicked;
 
     Follower(long after) {
-      List<Address> sources = new ArrayList<>(logs);
-      Collections.rotate(sources, env.loop().random().nextInt(sources.size()));
-      reader = new FeedReader(env, sources, after, this);
+      reader = new FeedReader(env, logs, after, this);
     }
 
     void close() {

@@ -157,7 +157,13 @@ public final class StoreNode implements Node {
               found.folders(), cluster.settings(), sizes.apply(follower.plan().shards().size()));
       shards =
           new Shards(
-              shop, cluster.logAddresses(), rosters, self, found.files(), copies, this::onProgress);
+              shop,
+              cluster.logAddressesFor(self),
+              rosters,
+              self,
+              found.files(),
+              copies,
+              this::onProgress);
       follower.onHistory(this::onHistory);
       sweeper = new Sweeper(env, cluster, rosters, self);
       alerts = new AlertKeeper(env, cluster, self, rosters, copies, shop.sizes.heapBytes());
