@@ -12,6 +12,9 @@
 
 **A tester of the fix** showed that a plain `radius` still had only its old note. That note is now the refusal.
 
-**Left.** A column like `valid_until` has only a note, and one like `deleted_at` is not doubted beside a `paused`. A column in another language, such as `pausiert`, is only listed as unused.
+**Later: an expiry, and a field that has a column already.** `valid_until` still had only a note. And any column for a field ended all doubt of others, so `deleted` passed beside a `paused` that was false, and even after the user had named `is_paused` as the refusal asked.
+Doubt now goes by the row: it ends only if that row is limited by the field, or the user has said to do without it. A file of posts keeps the note, since such a column goes into its `data` and alerts nobody.
+
+**Left.** A column in another language, such as `pausiert`, is only listed as unused.
 
 **Test.** `UnusedLimitsTest`.

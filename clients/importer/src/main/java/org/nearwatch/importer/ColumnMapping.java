@@ -45,10 +45,6 @@ final class ColumnMapping {
           "lon",
           compass("lon(?:g|gitude)?|lng", "e[/_]?w"));
 
-  /** Such a column may also mean something else, as the expiry of a food does. */
-  private static final Pattern LIKE_AN_EXPIRY =
-      Pattern.compile("expir.*|valid(?:until|to|through)|ends?(?:at|date)");
-
   private static final Pattern LIKE_KEYWORDS =
       Pattern.compile(".*(?:quer(?:y|ies)|terms?|words?|phrases?|text|tags?)|search|q|kw");
 
@@ -136,8 +132,9 @@ final class ColumnMapping {
     return chosen.values().stream().flatMap(List::stream).sorted().toList();
   }
 
-  boolean isChosen(String field) {
-    return chosen.containsKey(field);
+  /** Whether the user has said that no column gives a field. */
+  boolean isWaived(String field) {
+    return List.of().equals(chosen.get(field));
   }
 
   /** Whether any row so far has had a column that is not stored. */
@@ -284,7 +281,9 @@ final class ColumnMapping {
 
   private void noteLookalike(String field, List<String> names) {
     for (String name : names) {
-      if (field.equals("expires_at") && LIKE_AN_EXPIRY.matcher(lettersOf(name)).matches()) {
+      if (kind.isPost()
+          && field.equals("expires_at")
+          && UnusedLimits.OF_AN_EXPIRY.matcher(lettersOf(name)).matches()) {
         note(
             "%s is not used as %s; if it is that, add --column '%2$s=%1$s'".formatted(name, field));
       }

@@ -70,10 +70,6 @@ record RowLayout(
     return true;
   }
 
-  private boolean isOpen(String field) {
-    return sources.getOrDefault(field, List.of()).isEmpty() && !columns.isChosen(field);
-  }
-
   private boolean givesWords(int column) {
     return gives("text", column) || gives("keywords", column);
   }
@@ -104,7 +100,7 @@ record RowLayout(
     ObjectNode rest = Json.MAPPER.createObjectNode();
     for (int column : others) {
       if (!columns.kind.isPost()) {
-        UnusedLimits.check(names.get(column), cells.get(column), fields.has("alert"), this::isOpen);
+        UnusedLimits.check(names.get(column), cells.get(column), fields, columns::isWaived);
       }
       if (!isEmptyInATable(cells.get(column))) {
         rest.set(names.get(column), cells.get(column).json());

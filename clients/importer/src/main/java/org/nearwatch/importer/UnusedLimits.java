@@ -1,5 +1,7 @@
 package org.nearwatch.importer;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.BooleanNode;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.nearwatch.values.Cell;
@@ -7,8 +9,8 @@ import org.nearwatch.values.Missing;
 import org.nearwatch.values.Typed;
 
 /**
- * Knows the values in a search's unused columns that may limit its alerts. Without its area or its
- * pause, a search would mail its owner about listings that were not asked for.
+ * Knows the values in a search's unused columns that may limit its alerts. Without its area, its
+ * expiry or its pause, a search would mail its owner about listings that were not asked for.
  */
 final class UnusedLimits {
   /** A row has such a value. That refuses its whole file, since the other rows may lack one. */
@@ -44,6 +46,12 @@ final class UnusedLimits {
       Pattern.compile(
           "(?:.*(?:within|radius|distance)|range)(?:in)?(?:k?ms?|(?:kilo)?met(?:er|re)s|mi|miles)?");
 
+  /** Of a post, such a column may also mean something else, as the expiry of a food does. */
+  static final Pattern OF_AN_EXPIRY =
+      Pattern.compile(
+          ".*expir.*|.*(?:until|till)(?:date|time)?|(?:valid|active)(?:to|thru|through)|ttl.*"
+              + "|(?:search|alert|subscription)?(?:ends?|stops?)(?:at|on|date|time)|deadline");
+
   private static final String OFF =
       "paused?|muted?|snoozed?|suspended|disabled|inactive|deactivated|stopped|archived|deleted"
           + "|unsubscribed|cancell?ed|off";
@@ -68,17 +76,23 @@ final class UnusedLimits {
   private UnusedLimits() {}
 
   /**
-   * Throws a {@link Doubt} if the value may be one of a field that is still open.
+   * Throws a {@link Doubt} if the value may be a limit that its row lacks.
    *
-   * @param isOpen says of a field that no column gives it, and that the user has not named it
+   * @param fields what the row's other columns have given
+   * @param isWaived says of a field that the user has chosen to do without it
    */
-  static void check(String name, Cell cell, boolean alerts, Predicate<String> isOpen) {
+  static void check(String name, Cell cell, JsonNode fields, Predicate<String> isWaived) {
     String text = Typed.trim(cell.text());
     if (cell.isBlank() || Missing.isMark(text)) {
       return;
     }
+    Predicate<String> isOpen =
+        field ->
+            !isWaived.test(field)
+                && (!fields.hasNonNull(field) || fields.get(field).equals(BooleanNode.FALSE));
     String letters = ColumnMapping.lettersOf(name);
     boolean isFalse = IS_FALSE.matcher(text).matches();
+    boolean saysOff = SAYS_OFF.matcher(letters).matches();
     if (isOpen.test("area")
         && (OF_A_SHAPE.matcher(letters).matches() || SHAPE.matcher(text).find())) {
       throw doubt(
@@ -87,15 +101,31 @@ final class UnusedLimits {
           "if it is a GeoJSON polygon, add --column 'area=%1$s'; give any other shape as that");
     } else if (isOpen.test("within_m") && OF_A_DISTANCE.matcher(letters).matches()) {
       throw doubt(name, "within_m", "if it is in metres, add --column 'within_m=%1$s'");
-    } else if (!alerts || !isOpen.test("paused")) {
+    } else if (isOpen.test("expires_at")
+        && OF_AN_EXPIRY.matcher(letters).matches()
+        && !saysOff
+        && !isFalse) {
+      throw doubt(name, "expires_at", "if it is a time, add --column 'expires_at=%1$s'");
+    } else if (!fields.has("alert") || !isOpen.test("paused")) {
       return;
     }
-    if (SAYS_OFF.matcher(letters).matches() && !isFalse) {
-      throw doubt(name, "paused", "if it is true or false, add --column 'paused=%1$s'");
-    } else if ((SAYS_ON.matcher(letters).matches() && isFalse)
-        || (OF_A_STATE.matcher(letters).matches() && IS_OFF.matcher(text).matches())) {
+    boolean isOff =
+        saysOff
+            ? !isFalse
+            : (SAYS_ON.matcher(letters).matches() && isFalse)
+                || (OF_A_STATE.matcher(letters).matches() && IS_OFF.matcher(text).matches());
+    if (isOff && fields.has("paused")) {
+      throw new Doubt(
+          name
+              + " may say that this search is off, though it is not paused; pause it, or leave out"
+              + " such rows or that column");
+    } else if (isOff) {
       throw doubt(
-          name, "paused", "add a column of that name, which is true for the searches that are off");
+          name,
+          "paused",
+          saysOff
+              ? "if it is true or false, add --column 'paused=%1$s'"
+              : "add a column of that name, which is true for the searches that are off");
     }
   }
 

@@ -3,7 +3,6 @@ package org.nearwatch.importer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.ByteArrayInputStream;
 import java.io.PrintWriter;
@@ -16,10 +15,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.values.Notation;
 
-/** No imported search loses its area or its pause. An apostrophe is a double quote. */
+/** No imported search loses its area, its expiry or its pause. An apostrophe is a double quote. */
 class UnusedLimitsTest {
   private static final String SEARCH = "{'lat':1,'lon':2,'keywords':['flat'],'alert':true";
 
@@ -47,6 +45,9 @@ class UnusedLimitsTest {
           radius_km      | 5                                             | within_m
           radius         | 5                                             | within_m
           max_distance   | '5 km'                                        | within_m
+          valid_until    | '2020-01-05'                                  | expires_at
+          expirationDate | 1578182400                                    | expires_at
+          snoozed_until  | '2040-01-05'                                  | paused
           is_paused      | true                                          | paused
           pausedAt       | '2020-01-05'                                  | paused
           active         | 0                                             | paused
@@ -77,24 +78,40 @@ class UnusedLimitsTest {
     assertThat(taken).containsExactly("rejected", "row");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          'paused':false,'deleted':true                 | deleted     | key=
+          'is_paused':false,'deleted_at':'2020-01-05'   | deleted_at  | paused=is_paused
+          'expires_at':null,'valid_until':'2020-01-05'  | valid_until | key=
+          'within_m':null,'radius_km':5                 | radius_km   | key=
+          """)
+  void aColumnForTheFieldSettlesNoRowThatItLeavesUnlimited(
+      String members, String doubted, String choice) {
+    assertThatThrownBy(() -> read(SEARCH + "," + members + "}", false, choice))
+        .isInstanceOf(Refusal.class)
+        .hasMessageContaining("line 1: " + doubted);
+  }
+
   @Test
-  @KnownBug(
-      value = "an unused expiry has only a note, and a column paused ends all doubt of others",
-      failsWith = "[the refusals]")
-  void anUnusedExpiryOrADeletionBesideAPauseIsRefused() {
-    List<@Nullable Throwable> refusals = new ArrayList<>();
-    for (String more : List.of("'valid_until':'2020-01-05'", "'paused':false,'deleted':true")) {
-      refusals.add(catchThrowable(() -> read(SEARCH + "," + more + "}", false)));
-    }
-    assertThat(refusals).as("the refusals").allMatch(Refusal.class::isInstance);
+  void butItSettlesOneThatItLimits() throws Exception {
+    read(
+        SEARCH
+            + ",'paused':true,'active':false,'within_m':5000,'radius_km':5,"
+            + "'expires_at':'2040-01-05T00:00:00Z','valid_until':'2040-01-05'}",
+        false);
+    assertThat(taken).containsExactly("row");
   }
 
   @Test
   void valuesThatLimitNothingPass() throws Exception {
     read(
         SEARCH
-            + ",'is_paused':false,'active':true,'state':'OH','email':'n@example.org','bbox':null,"
-            + "'geom':{'type':'Point','coordinates':[2,1]},'name':'Box (small)','ids':[1,2,3,4]}\n",
+            + ",'is_paused':false,'active':true,'state':'OH','email':'n@example.org','bbox':null,'expired':false,'geom':{'type':'Point','coordinates':[2,1]},'name':'Box"
+            + " (small)','ids':[1,2,3,4]}\n",
         false);
     assertThat(taken).containsExactly("row");
   }
