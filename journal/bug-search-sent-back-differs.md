@@ -23,6 +23,9 @@ Python's integers are exact, so it needs only to know whether `data_json` is sti
 
 **A tester of the fix** found two new losses. In JavaScript, `dataJson` in place of `data` passed for a deletion if it equalled the text that was read. Only a search that `JSON.stringify` has marked is now in doubt, and that is refused. In Python, the text of any other read passed for the search's own. It now holds the very `id` object of its dict, since an equal id would not tell an earlier read of the same search.
 
+**Later: Python's filters.** Its integers are exact, but `9007199254740993.0` in a `where` was read as a float, so a pause unblocked that seller and blocked the next. Filters compare numbers of 53 to 64 bits exactly, however they are written. Such a one in `where` or `attributes` is now read as an `int`, or as a `Decimal` if it has a fraction.
+A text beside the value, as `data` has, would be lost on a trip through JSON, and only the value counts here (`test_a_long_whole_number…`).
+
 **Cost.** Python copies each match of a result to its depth. A JavaScript `resubscribe` refuses a hand-written `1e18` too.
 
 **Left.** `JSON.stringify` writes an infinity as `null`. So a `1e400` in `data` that a program has stored so counts as edited.

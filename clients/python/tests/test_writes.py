@@ -105,6 +105,22 @@ class Writes(unittest.TestCase):
             with self.subTest(data):
                 self.assertEqual(self.resent(data, edit), sent)
 
+    def test_a_long_whole_number_of_a_filter_or_an_attribute_goes_back_with_its_value(self) -> None:
+        cases = [
+            ("9007199254740993.0", "9007199254740993"),
+            ("-9.007199254740993e15", "-9007199254740993"),
+            ("1152921504606846976.00", "1152921504606846976"),
+            ("2.5e3", "2500.0"),
+            ("1e30", "1e+30"),
+        ]
+        for read, sent in cases:
+            with self.subTest(read):
+                page = _json.parse(f'{{"subscriptions":[{{"id":"s1","where":{{"seller":{{"not":[{read}]}}}}}}]}}')
+                self.client.resubscribe("s1", json.loads(json.dumps(page["subscriptions"][0])))
+                self.assertIn(f'"not":[{sent}]', self.batches[-1].body)
+                self.client.put("p1", lat=1, lon=2, **_json.parse(f'{{"attributes":{{"seller":{read}}}}}'))
+                self.assertIn(f'"seller":{sent}}}', self.batches[-1].body)
+
     def test_an_edit_that_could_mean_two_things_is_refused(self) -> None:
         def saved(search: object) -> Any:
             return json.loads(json.dumps(search))

@@ -22,6 +22,10 @@ _DEEPEST = 64
 # A float holds any number with fewer digits, unless its exponent is long too.
 _MAY_BE_ROUNDED = re.compile(r"[\d.]{17}|[eE][-+]?\d{3}")
 
+# Filters compare numbers of 53 to 64 bits exactly, however they are written.
+_COMPARED = frozenset(["where", "attributes"])
+_MAY_BE_LARGE = re.compile(r"\d(?:\d{15}\.|[eE]\+?\d)")
+
 
 class _ReadText(str):
     """A `data_json` that the client has made."""
@@ -64,11 +68,20 @@ def _refuse_constant(name: str) -> None:
     raise ValueError(f"{name} is not JSON")
 
 
+def _compared_number(text: str) -> float | int | Decimal:
+    near = float(text)
+    if not 2**53 <= abs(near) <= 2**64:
+        return near
+    exact = Decimal(text)
+    return int(exact) if exact == int(exact) else exact
+
+
 _DECODER = json.JSONDecoder(
     parse_int=lambda digits: int(digits) if len(digits) <= _LONGEST_INT else Decimal(digits),
     parse_constant=_refuse_constant,
 )
 _SPELLINGS = json.JSONDecoder(parse_int=_DECODER.parse_int, parse_float=_Spelling)
+_COMPARED_NUMBERS = json.JSONDecoder(parse_int=_DECODER.parse_int, parse_float=_compared_number)
 _encode = json.JSONEncoder(ensure_ascii=False).encode
 
 
@@ -78,9 +91,13 @@ def parse(text: str) -> Any:
         whole = _DECODER.decode(text)
     except (ValueError, RecursionError):
         return None
-    if isinstance(whole, dict) and '"data"' in text:
-        _keep_data(text, _skip(text, 0), whole, _HOLDERS)
+    if isinstance(whole, dict) and ('"data"' in text or _may_round_a_compared_number(text)):
+        _keep_digits(text, _skip(text, 0), whole, _HOLDERS)
     return whole
+
+
+def _may_round_a_compared_number(text: str) -> bool:
+    return any(f'"{name}"' in text for name in _COMPARED) and bool(_MAY_BE_LARGE.search(text))
 
 
 def _skip(text: str, at: int) -> int:
@@ -88,11 +105,11 @@ def _skip(text: str, at: int) -> int:
     return gap.end() if gap else at
 
 
-def _keep_data(text: str, at: int, value: Any, holders: frozenset[str]) -> int:
+def _keep_digits(text: str, at: int, value: Any, holders: frozenset[str]) -> int:
     """Walks a value's text, and gives its end. Users' own names may be "data" too, so it goes by where one stands."""
     if text[at] == "[" and isinstance(value, list):
         for element in value:
-            at = _keep_data(text, _skip(text, at + (text[at] == "[")), element, holders)
+            at = _keep_digits(text, _skip(text, at + (text[at] == "[")), element, holders)
         return text.index("]", at) + 1
     if text[at] != "{" or not isinstance(value, dict):
         return _DECODER.raw_decode(text, at)[1]
@@ -101,7 +118,9 @@ def _keep_data(text: str, at: int, value: Any, holders: frozenset[str]) -> int:
         name, at = _DECODER.raw_decode(text, at)
         start = _skip(text, at)
         if name in holders:
-            at = _keep_data(text, start, value[name], frozenset())
+            at = _keep_digits(text, start, value[name], frozenset())
+        elif name in _COMPARED:
+            value[name], at = _COMPARED_NUMBERS.raw_decode(text, start)
         else:
             at = _DECODER.raw_decode(text, start)[1]
         if name == "data":
