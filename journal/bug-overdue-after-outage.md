@@ -19,4 +19,7 @@ One trap: for a post whose renewal no node can read, the store gave the first ex
 
 **A wrong guess.** At first the receipt of such a put still named the old post in `replaced`, which looked harmless. Four fault tests failed on it, and rightly: the feed said `expired` of a post that a receipt called replaced. The log now answers it as a new post. A reviewer saw that log nodes of 0.6.0 would store another answer, and so differ in an audit. So all this begins at format level 4. Until an upgrade is finalized, such a put is still an edit.
 
+**Later: a change brought an overdue search back.** After an outage a `PUT` of a search that had expired long ago got a receipt if it beat the sweep, and 410 if not. To answer 410 alone would not do: a read would then still find the search, and a gateway with a slower clock could change it.
+So the gateway writes the expiry first, as the sweep would, and looks again. That is a record of level 3, so it needs no finalize (`ExpiredPostsTest.aChangeDoesNotBringBackAnOverdueSearchThatNothingHasSwept`).
+
 **Tests.** `ExpiredPostsTest.aPostThatFindsItsIdsLastOverdueIsNewThoughNothingHasSweptThat`, `UnreadablePostsTest.soDoesOneThatComesAfterItsFirstExpiry`, and `FormerSearchesTest.aSearchThatWasOverdueWhenAPostCameIsNotAlertedThoughNothingHadSweptIt`.

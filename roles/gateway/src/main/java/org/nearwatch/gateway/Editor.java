@@ -55,7 +55,8 @@ import org.nearwatch.storage.Stored;
  * its shard is silent, it is stored only if the log remembers that the id was never used.
  *
  * <p>So is a subscription that is to be changed. If that change must not be stored, its draft is
- * sent as it is. The log calls that stale, unless it is the retry of one that was stored.
+ * sent as it is. The log calls that stale, unless it is the retry of one that was stored. One that
+ * the sweep should have ended by now is ended first, so no change brings it back.
  *
  * <p>A post that still has an earlier release's words is reworded before it is replaced, since an
  * alert's cause comes from comparing the two.
@@ -231,12 +232,15 @@ final class Editor {
   private boolean haveLapsed(List<Stored> live) {
     for (Stored each : live) {
       long expiry = PostFacts.expiresAtMillis(each.record(), 0);
-      if (expiry == PostFacts.UNKNOWN
-          || expiry > time.presumedMillis() - PostFacts.OVERDUE_MILLIS) {
+      if (expiry == PostFacts.UNKNOWN || !isOverdue(expiry)) {
         return false;
       }
     }
     return !live.isEmpty() && plan.get().level() >= Edit.LAPSE_LEVEL;
+  }
+
+  private boolean isOverdue(long expiryMillis) {
+    return expiryMillis <= time.presumedMillis() - PostFacts.OVERDUE_MILLIS;
   }
 
   /** Ends the live posts, even an equal one. */
@@ -309,8 +313,8 @@ final class Editor {
     /** What the run's revisions are told that are only sent in case they are retries. */
     private final Map<Integer, Outcome> refusals = new HashMap<>();
 
-    /** While there are any, these are sent in place of the run. */
-    private final List<Write> rewordings = new ArrayList<>();
+    /** Rewordings and expiries. While there are any, these are sent in place of the run. */
+    private final List<Write> preludes = new ArrayList<>();
 
     private @Nullable EarlyRepeats repeats;
     private int openLookups;
@@ -342,7 +346,7 @@ final class Editor {
       drafts.clear();
       unseen.clear();
       refusals.clear();
-      rewordings.clear();
+      preludes.clear();
       repeats = plan.get().level() < Edit.CONTENT_LEVEL ? new EarlyRepeats() : null;
       int lookups = 0;
       for (Write write : writes.subList(outcomes.size(), writes.size())) {
@@ -486,10 +490,23 @@ final class Editor {
       if (plan.get().oldSpellings() && isNews && index < sendable) {
         Write rewording = rewordingOf(live.getLast(), edit.readAt());
         if (rewording != null) {
-          rewordings.add(rewording);
-          runBytes += rewording.record().length;
-          heldBytes += rewording.record().length;
+          sendFirst(rewording);
         }
+      }
+    }
+
+    private void sendFirst(Write prelude) {
+      preludes.add(prelude);
+      runBytes += prelude.record().length;
+      heldBytes += prelude.record().length;
+    }
+
+    private void expireFirst(int index, Stored version, long readAt) {
+      if (time.hasEarliest()) {
+        byte[] expiry = Records.expiry(Records.key(version.record(), 0, version.position()));
+        sendFirst(new Write(Edit.ofSearch(readAt, /* leads= */ false, expiry).toRecord(), null));
+      } else {
+        stopAt(index, Expiries.NO_TIME);
       }
     }
 
@@ -500,6 +517,11 @@ final class Editor {
         return;
       }
       Stored old = live.getFirst();
+      if (isOverdue(
+          SubscribeFacts.expiresAtMillis(old.record(), Revision.searchAt(old.record(), 0)))) {
+        expireFirst(index, old, readAt);
+        return;
+      }
       byte[] owner = ownerOf(old.record());
       byte[] named = ownerOf(sent);
       Outcome refusal =
@@ -552,8 +574,8 @@ final class Editor {
         end(UNKNOWN);
       } else if (sendable == 0) {
         answered(List.of());
-      } else if (!rewordings.isEmpty()) {
-        log.append(rewordings, this::reworded);
+      } else if (!preludes.isEmpty()) {
+        log.append(preludes, this::afterPreludes);
       } else if (repeats != null) {
         repeats.append(run.subList(0, sendable), log, feedEnd, this::answered);
       } else {
@@ -561,7 +583,7 @@ final class Editor {
       }
     }
 
-    private void reworded(List<Outcome> answers) {
+    private void afterPreludes(List<Outcome> answers) {
       release();
       hasLostRace = true;
       Outcome stop = Outcome.firstStop(answers);

@@ -25,6 +25,7 @@ import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
+import org.nearwatch.core.record.Revision;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.delivery.ReadOutcome;
 import org.nearwatch.delivery.SharedPost;
@@ -283,6 +284,34 @@ class ExpiredPostsTest {
     assertThat(live).singleElement().matches(post -> !PostFacts.replaces(post.record, 0), "new");
     assertThat(Removal.reason(bazaar.feed.record(bazaar.feed.post(old).removedAt), 0))
         .isEqualTo(Removal.Reason.EXPIRED);
+  }
+
+  @Test
+  void aChangeDoesNotBringBackAnOverdueSearchThatNothingHasSwept() {
+    Subscription search = bazaar.subscribe(/* existing= */ true);
+    byte[] lasting = search.searchAt(bazaar.feed.end()).record;
+    Write brief =
+        change(search, SubscribeFacts.expiring(lasting, bazaar.world.wallMillis() + 5000));
+    bazaar.write(brief);
+    stopSweeps();
+    bazaar.world.runFor(15_000);
+    assertThat(search.hasEndedBy(bazaar.feed.end())).isFalse();
+
+    List<Outcome> outcomes = new ArrayList<>();
+    cluster.call(
+        bazaar.gateway,
+        node ->
+            assertThat(node.write(List.of(change(search, lasting)), outcomes::addAll)).isNull());
+    bazaar.await("the answer", () -> !outcomes.isEmpty());
+
+    assertThat(outcomes.getFirst().status()).isEqualTo(Outcome.Status.ENDED);
+    bazaar.await("its end", () -> search.hasEndedBy(bazaar.feed.end()));
+    assertThat(bazaar.outcomes(List.of(brief)).getFirst().isInFeed()).as("a retry").isTrue();
+  }
+
+  private static Write change(Subscription search, byte[] next) {
+    byte[] key = Long.toString(SubscribeFacts.expiresAtMillis(next, 0)).getBytes(UTF_8);
+    return Write.draftOfSearch(Revision.of(search.key, next), key, next);
   }
 
   /** No store node finds a leader to write to any more. */
