@@ -22,9 +22,12 @@ By dates alone, a fast clock that is set right looks like a right one that turns
 step is also old once the process has had it for the whole time and one step more.
 
 **Cost.** After a fast clock, erasure can come later than before if the log nodes also restart within half of `erase_seconds`, by
-at most that half. While one of only two hosts stays fast, it needs a run of that length. And a node that restarts forgets which
-ticks it saw being made, so posts that a stale clock dated in order are then kept for less than the retention, by that clock's error.
+at most that half. While one of only two hosts stays fast, it needs a run of that length.
 
 **Tests.** `OwedFeedTest.aLeadersWrongClockTrimsNothingThoughTheVoteIsTied`, slow and fast, and `whatALeaderTakesOnAStaleClockAfterAnOutageIsKept`.
 
 **Later: the steady clock waited a whole step too long.** Beside a host whose clock was 400 s slow, a storm's seed kept its feed for 21 s with a retention of 10. The steady clock had a step's grace, on top of the steps of ages and of trimming. It needs only enough to come after sound clocks, so it has 2 s at most. `AlertsTest`, seed 6, showed it.
+
+**Later: a restart forgot which ticks were late.** Posts that a stale clock had dated in order were then kept too briefly, by that clock's error. No rule on dates can help: hours of stale dates and then a jump look just like hours of right ones and then an outage.
+So a node now writes what it has seen into `feed.late`, with its next checkpoint. The file is the node's own, since the state machine must be the same on all of them, and it is only written while there are such ticks.
+A node that was down meanwhile still trims early, but a majority has seen each tick being made, and readers turn to those. The cost is that a fast host's word, in a tie, now outlasts a restart too, within the bound above. The test is `itIsKeptThroughARestartToo`, which was the known bug.

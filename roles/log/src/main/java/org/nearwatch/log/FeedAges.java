@@ -72,6 +72,15 @@ final class FeedAges {
     alerts.witness(latestMillis);
   }
 
+  LateDates lateAfter(long start) {
+    return new LateDates(erasure.lateAfter(start), alerts.lateAfter(start));
+  }
+
+  void recall(LateDates late) {
+    late.ofErasure().forEach(erasure::recall);
+    late.ofAlerts().forEach(alerts::recall);
+  }
+
   /** See {@link TickAges#prepend}. */
   void prepend(long start, long end, long wallMillis) {
     erasure.prepend(start, end, wallMillis);

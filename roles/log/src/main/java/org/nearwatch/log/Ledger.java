@@ -198,6 +198,7 @@ final class Ledger {
       }
     }
     disk.syncNames();
+    ages.recall(LateDates.read(disk));
     framedPosition = state.position();
     synced = new Synced(state.applied(), state.position(), state.ordinal(), checkpoint);
   }
@@ -438,6 +439,7 @@ final class Ledger {
                 keys.segments().stream().filter(each -> each.end() > synced.ordinal()))
             .toList();
     LogCheckpoint checkpoint = describe();
+    LateDates late = ages.lateAfter(ticks.start());
     boolean whole = ticks.holes().isEmpty();
     List<LogCheckpoint.Listed> vital = twice ? vital(unneededPosition) : List.of();
     // Until the holders have been heard, all ticks seem to be needed.
@@ -464,6 +466,7 @@ final class Ledger {
         SecondCopies.extend(disk, before, vital);
       }
       disk.syncNames();
+      late.save(disk);
       disk.writeAtomically(LogCheckpoint.FILE, encoded, encoded.length);
       if (twice) {
         disk.writeAtomically(SecondCopies.CHECKPOINT, encoded, encoded.length);

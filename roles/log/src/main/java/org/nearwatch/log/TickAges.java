@@ -1,12 +1,13 @@
 package org.nearwatch.log;
 
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.nearwatch.core.cluster.Clocks;
 
 /**
- * Knows how old the stored ticks are, to a step. It goes by the times in the ticks, so a restart
- * loses nothing, and all nodes find a step to begin at the same tick.
+ * Knows how old the stored ticks are, to a step. It goes by the times in the ticks and by {@link
+ * LateDates}, so a restart loses nothing, and all nodes find a step to begin at the same tick.
  */
 final class TickAges {
   /*
@@ -69,6 +70,25 @@ final class TickAges {
   void witness(long latestMillis) {
     Step last = steps.lastEntry().getValue();
     last.madeIn = Math.max(last.madeIn, stepOf(latestMillis - 2 * Clocks.TOLERANCE_MILLIS));
+  }
+
+  /** What {@link #witness} has shown of the ticks after a position. */
+  List<LateDates.Late> lateAfter(long start) {
+    return steps.entrySet().stream()
+        .filter(each -> each.getValue().madeIn > each.getValue().number)
+        .map(
+            each ->
+                new LateDates.Late(
+                    Math.max(start, each.getKey()), each.getValue().madeIn * stepMillis))
+        .toList();
+  }
+
+  /** Takes that back after a restart, once it has the ticks. */
+  void recall(LateDates.Late late) {
+    var step = steps.floorEntry(late.afterPosition());
+    if (step != null) {
+      step.getValue().madeIn = Math.max(step.getValue().madeIn, stepOf(late.wallMillis()));
+    }
   }
 
   /** Takes the ticks in {@code (start, end]}, which precede all others, by their newest date. */

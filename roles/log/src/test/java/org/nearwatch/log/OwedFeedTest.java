@@ -21,7 +21,6 @@ import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.testkit.Damage;
-import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimDisk;
 import org.nearwatch.testkit.SimNode;
 import org.nearwatch.testkit.SimWorld;
@@ -122,9 +121,6 @@ class OwedFeedTest {
   }
 
   @Test
-  @KnownBug(
-      value = "only a running node knows that a tick is newer than its date",
-      failsWith = "[the oldest position]")
   void itIsKeptThroughARestartToo() {
     long owed = writeOnAStaleClock();
 
@@ -132,7 +128,15 @@ class OwedFeedTest {
     log.specs().forEach(this::restart);
     write(20);
 
-    assertThat(log.node(first).oldestPosition()).as("the oldest position").isLessThan(owed);
+    assertThat(log.node(first).oldestPosition()).isLessThan(owed);
+    log.specs().forEach(this::restart);
+    long end = write(20);
+    assertThat(log.node(first).oldestPosition()).isLessThan(owed);
+    assertThat(log.node(leader).oldestPosition()).isLessThan(owed);
+
+    world.runFor(RETENTION_MILLIS + 30_000);
+    write(20);
+    assertThat(oldestPositions()).allMatch(oldest -> oldest > end - 100);
   }
 
   /** The leader's clock goes on from where it stopped a day ago, so no date runs back. */
