@@ -121,6 +121,7 @@ paths:
       security: [{ post: [] }, { operate: [] }]
       parameters:
         - { $ref: "#/components/parameters/Source" }
+        - { name: run, in: query, description: The run of an earlier read., schema: { $ref: "#/components/schemas/Run" } }
       responses:
         "200":
           description: The lowest position that a fence of this source may have, and the feed's end.
@@ -1179,6 +1180,8 @@ components:
         began_by_ms: { type: integer, description: "Of a read: what the last claim named, unless a restore or a forced recovery has followed it." }
         earliest_ms: { type: integer, description: "Of a read: the hosts' time is no earlier, in milliseconds since 1970. Absent until enough hosts are heard." }
         latest_ms: { type: integer, description: "Of a read: nor is it later." }
+        run: { $ref: "#/components/schemas/Run", description: "Of a read, once the cluster is finalized." }
+        since_run: { enum: [same_leader, new_leader, lost], description: "Of a read that names a run: what has happened to the log since." }
         duplicate: { const: true }
     BatchAnswer:
       oneOf:

@@ -6,10 +6,16 @@
 
 **Cause.** Old disks make no leap. The mark had a position, which the feed passes again, and a claim from before the writes.
 
-**Fix.** Writes are followed by a claim of a source that only this task knows, and that goes into the mark. An image from before it has a lower epoch there for good. With one such source, a claim that was retried across the outage would hide the loss. So two take turns, and the old one is checked after the new one is claimed.
+| Option | Verdict |
+|---|---|
+| Follow the writes by a claim, as their witness, at most once a second | Built first. It missed a loss of the last second's writes, which is just what a disk that lies about its syncs loses |
+| A witness after each poll | The window stays, between the write and its witness. Nothing ties the two to one history |
+| Judge the run that comes with each receipt | Exact, but a poll has several batches, through any gateways, and the Java client would have to keep their runs |
+| **Ask after each poll whether the log still has the leader from before it** | Chosen. Old disks always bring a new leader |
 
-**Cost.** Three calls to the log, at most once a second for each task that writes. After every poll, that would be about as long as the poll's own write.
+**Fix.** A read of a source gives a run, and says of an earlier one whether the leader is the same, is new, or lacks what the feed had then. The sink asks between a poll's writes and their commit, and the run goes into the mark.
+After a new leader it has Connect repeat the poll. The keys are the same, so that stores just what was lost. After a loss it fails. The witnesses are deleted.
 
-**Left.** The cluster can crash within the second before a witness. If its images are also newer than the witness before, and the feed passes the mark before the task looks, the loss is missed.
+**Cost.** One call for each poll, which goes to the log twice, in place of three calls a second. That is about as long as a small poll's own write, and was not timed. An election repeats one poll. A gateway gives runs only from format level 4, since one of 0.6.0 would refuse them. Until then the sink notices old disks only as 0.6.0 did.
 
-**Test.** `NearwatchSinkTaskTest.aTaskFailsOnOldDisksThatHaveItsClaimsAndALongerFeed`. Three older tests counted tenures by the stand-in's position, which witnesses now move. They count the tenures themselves.
+**Tests.** `NearwatchSinkTaskTest.aTaskFailsOnOldDisksThatHaveItsClaimsAndALongerFeed`, which now looks as rarely as a real task, and the two after it, on a stand-in. `SourcesApiTest.aSourceTellsWhatHasHappenedToTheLogSinceARun` has a real gateway and log.

@@ -86,7 +86,7 @@ public final class NearwatchSinkTask extends SinkTask {
         settings.getBoolean(SinkSettings.CHECKS_PARTITIONS)
             ? ownership.counts(sources, settings.declaredCounts())
             : null;
-    history = new WrittenHistory(sources, ownership, betweenLooks, context::requestCommit);
+    history = new WrittenHistory(sources, ownership, betweenLooks);
     claims = new PartitionClaims(sources, ownership, counts, history);
   }
 
@@ -142,8 +142,7 @@ public final class NearwatchSinkTask extends SinkTask {
       if (counts != null) {
         counts.check(records);
       }
-      boolean wasHolding = held.isHolding();
-      if (wasHolding) {
+      if (held.isHolding()) {
         readOn(records);
       } else {
         if (!findsRoom(records, records)) {
@@ -151,7 +150,7 @@ public final class NearwatchSinkTask extends SinkTask {
         }
         held.end(records);
       }
-      requireNonNull(history).checkIfDue(/* hasWritten= */ !records.isEmpty() || wasHolding);
+      requireNonNull(history).checkIfDue();
     } catch (RetriableException e) {
       pollSoon();
       throw e;
@@ -164,7 +163,7 @@ public final class NearwatchSinkTask extends SinkTask {
     if (!held.isHolding()) {
       deleted.written();
     }
-    if (held.isHolding() || history.isWitnessOwed()) {
+    if (held.isHolding()) {
       pollSoon();
     }
   }
@@ -256,6 +255,9 @@ public final class NearwatchSinkTask extends SinkTask {
         // They are fenced, or a try is still under way, which the next claims will fence.
         claims.drop(records.stream().map(PartitionOwnership::partitionOf).toList());
         throw e;
+      }
+      if (!records.isEmpty()) {
+        requireNonNull(history).confirm();
       }
       // Connect waits for these before its own commits, but not before that of a claim.
       for (Future<Void> letter : deadLetters) {

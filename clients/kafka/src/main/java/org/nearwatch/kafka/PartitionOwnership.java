@@ -45,7 +45,7 @@ final class PartitionOwnership {
   private static final Pattern DATED_NOTE = Pattern.compile("(.*)" + UP_TO_DATE + "(\\d{1,18})");
   private static final String MARK = ", seen ";
   private static final Pattern MARKED_NOTE =
-      Pattern.compile("(.*)" + MARK + "(\\d{1,18}) ([\\w:-]+)@(\\d{1,18})");
+      Pattern.compile("(.*)" + MARK + "(\\d{1,18}) ([\\w:-]+)@(\\d{1,18})(?: in ([\\w-]+))?");
   private static final Pattern NEWCOMERS_NOTE = Pattern.compile(NEWCOMER + "(\\d{1,18}) (\\S+)");
 
   /** A connector with no tenure yet: when it began, and the key of all its tries to claim one. */
@@ -184,7 +184,10 @@ final class PartitionOwnership {
         marks.put(
             each,
             new Mark(
-                Long.parseLong(marked.group(2)), marked.group(3), Long.parseLong(marked.group(4))));
+                Long.parseLong(marked.group(2)),
+                marked.group(3),
+                Long.parseLong(marked.group(4)),
+                marked.group(5)));
       }
       notes.put(each, noteAfter(marked.matches() ? marked.group(1) : uncounted));
     }
@@ -251,7 +254,13 @@ final class PartitionOwnership {
   }
 
   private static String noteOf(Mark mark) {
-    return MARK + mark.position() + " " + mark.source() + "@" + mark.epoch();
+    return MARK
+        + mark.position()
+        + " "
+        + mark.source()
+        + "@"
+        + mark.epoch()
+        + (mark.run() == null ? "" : " in " + mark.run());
   }
 
   /** Of a partition whose note was read. There is none once somebody has set the offset by hand. */

@@ -3,14 +3,18 @@ package org.nearwatch.kafka;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.UUID;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.errors.RetriableException;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.client.Claim;
 import org.nearwatch.client.NearwatchException;
 import org.nearwatch.kafka.TopicSources.Memory;
+import org.nearwatch.kafka.TopicSources.Since;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,9 +26,9 @@ import org.slf4j.LoggerFactory;
  * <p>A restore or a forced recovery ends every claim. So no write follows one without a new claim,
  * and no claim is used without a check after it.
  *
- * <p>Old disks end no claim, but they lack the later ones. So writes are followed by a claim that
- * only serves as their <em>witness</em>, and that goes into the marks. Two sources take turns, and
- * the last witness is checked after the next is made, so no new one can hide a loss.
+ * <p>Old disks end no claim, but they bring a new leader. So writes count only once the log has
+ * said that its leader is the one from before them, and the mark has the run of that answer. See
+ * journal/bug-kafka-reads-on-after-old-disks.md.
  */
 final class WrittenHistory {
   private static final Logger LOG = LoggerFactory.getLogger(WrittenHistory.class);
@@ -32,27 +36,17 @@ final class WrittenHistory {
   /** A quiet topic would otherwise hide a restore until its next record. */
   static final Duration BETWEEN_LOOKS = Duration.ofSeconds(10);
 
-  /** One takes three trips to the log, so a busy task does not make one for each poll. */
-  private static final int WITNESSES_A_LOOK = 10;
-
-  /** A position that the feed had reached, and a claim that the cluster had taken by then. */
-  record Mark(long position, String source, long epoch) {}
+  /**
+   * A position and a run that the feed had reached, and a claim that the cluster had taken by then.
+   */
+  record Mark(long position, String source, long epoch, @Nullable String run) {}
 
   private final TopicSources sources;
   private final PartitionOwnership ownership;
   private final Duration betweenLooks;
-  private final Runnable onWitnessed;
-  private final String witnesses = "kafka:" + UUID.randomUUID() + ":witness:";
-  private int turn;
-  private boolean isWitnessOwed;
   private long lookedNanos;
 
-  WrittenHistory(
-      TopicSources sources,
-      PartitionOwnership ownership,
-      Duration betweenLooks,
-      Runnable onWitnessed) {
-    this.onWitnessed = onWitnessed;
+  WrittenHistory(TopicSources sources, PartitionOwnership ownership, Duration betweenLooks) {
     this.sources = sources;
     this.ownership = ownership;
     this.betweenLooks = betweenLooks;
@@ -87,38 +81,29 @@ final class WrittenHistory {
 
   void checkAfterClaiming(Map<TopicPartition, Claim> claims) throws InterruptedException {
     checkClaims(claims.keySet());
-    long position = check(claims.keySet());
+    Memory now = check(claims.keySet());
     claims.forEach(
         (each, claim) ->
-            ownership.setMark(each, new Mark(position, sources.of(each), claim.epoch())));
+            ownership.setMark(
+                each, new Mark(now.to(), sources.of(each), claim.epoch(), now.run())));
+  }
+
+  /** Call it after writing records. If it throws, they must be written again. */
+  void confirm() throws InterruptedException {
+    if (!runsOf(ownership.partitions()).isEmpty() && moveOn().since() != Since.SAME_LEADER) {
+      throw new RetriableException("the log has a new leader, which may lack the last writes");
+    }
   }
 
   /** It also moves the marks on, so that they stay newer than the claims that the log forgets. */
-  void checkIfDue(boolean hasWritten) throws InterruptedException {
-    isWitnessOwed |= hasWritten;
-    long due = betweenLooks.toNanos() / (isWitnessOwed ? WITNESSES_A_LOOK : 1);
-    if (System.nanoTime() - lookedNanos < due || ownership.partitions().isEmpty()) {
+  void checkIfDue() throws InterruptedException {
+    if (System.nanoTime() - lookedNanos < betweenLooks.toNanos()
+        || ownership.partitions().isEmpty()) {
       return;
     }
     try {
-      String witness = witnesses + turn;
-      Long epoch = isWitnessOwed ? sources.note(witness) : null;
       checkClaims(ownership.partitions());
-      long position = check(ownership.partitions());
-      for (TopicPartition each : ownership.partitions()) {
-        markOf(each)
-            .map(
-                mark ->
-                    epoch == null
-                        ? new Mark(position, mark.source(), mark.epoch())
-                        : new Mark(position, witness, epoch))
-            .ifPresent(mark -> ownership.setMark(each, mark));
-      }
-      if (isWitnessOwed) {
-        turn = 1 - turn;
-        isWitnessOwed = false;
-        onWitnessed.run();
-      }
+      moveOn();
     } catch (NearwatchException e) {
       // The writes do not depend on it, and say for themselves what is wrong.
       LOG.warn("The cluster has not said whether it was restored: {}", e.getMessage());
@@ -126,25 +111,47 @@ final class WrittenHistory {
     lookedNanos = System.nanoTime();
   }
 
-  boolean isWitnessOwed() {
-    return isWitnessOwed;
+  /** All of the task's marks move together, so that the next look needs only one call. */
+  private Memory moveOn() throws InterruptedException {
+    Memory now = check(ownership.partitions());
+    for (TopicPartition each : ownership.partitions()) {
+      markOf(each)
+          .map(mark -> new Mark(now.to(), mark.source(), mark.epoch(), now.run()))
+          .ifPresent(mark -> ownership.setMark(each, mark));
+    }
+    return now;
   }
 
-  /** Gives a position that the feed has reached with no loss since the marks. */
-  private long check(Collection<TopicPartition> partitions) throws InterruptedException {
-    Memory memory = sources.memory();
+  /** Gives how far the feed has come with no loss since the marks. */
+  private Memory check(Collection<TopicPartition> partitions) throws InterruptedException {
+    Map<String, Memory> byRun = new LinkedHashMap<>();
+    for (String run : runsOf(partitions)) {
+      byRun.put(run, sources.memory(run));
+    }
+    // The later answers vouch for the time of the first.
+    Memory first = byRun.isEmpty() ? sources.memory(null) : byRun.values().iterator().next();
+    Since worst = Since.SAME_LEADER;
     for (TopicPartition each : partitions) {
-      long marked = markOf(each).map(Mark::position).orElse(memory.to());
-      if (marked < memory.from()) {
+      long marked = markOf(each).map(Mark::position).orElse(first.to());
+      Since since = markOf(each).map(Mark::run).map(byRun::get).map(Memory::since).orElse(worst);
+      if (marked < first.from()) {
         throw lost(
             each,
             "was restored or recovered by force, or cannot tell after so many other sources'"
                 + " claims");
-      } else if (marked > memory.to()) {
-        throw lost(each, "is another one, or was restored");
+      } else if (marked > first.to() || since == Since.LOST) {
+        throw lost(each, "is another one, was restored, or has gone back to old disks");
       }
+      worst = since == Since.NEW_LEADER ? since : worst;
     }
-    return memory.to();
+    return new Memory(first.from(), first.to(), first.run(), worst);
+  }
+
+  private List<String> runsOf(Collection<TopicPartition> partitions) {
+    return partitions.stream()
+        .flatMap(each -> markOf(each).map(Mark::run).stream())
+        .distinct()
+        .toList();
   }
 
   /** The offsets that 0.5.0 has committed have only a tenure, which is a claim too. */
@@ -156,7 +163,8 @@ final class WrittenHistory {
                 ownership.tenure(partition).stream()
                     .mapToObj(
                         epoch ->
-                            new Mark(epoch, sources.of(partition) + TopicSources.TENURE, epoch))
+                            new Mark(
+                                epoch, sources.of(partition) + TopicSources.TENURE, epoch, null))
                     .findAny());
   }
 

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -66,6 +67,11 @@ class NearwatchSinkTaskTest {
   private volatile int status = 200;
   private volatile boolean isFinalized = true;
   private volatile Runnable duringClaim = () -> {};
+  private final AtomicReference<Runnable> afterBatch = new AtomicReference<>(() -> {});
+
+  /** For each former leader of the log, how many of the writes the next one had. */
+  private final List<Integer> keptOfLeaders = new CopyOnWriteArrayList<>();
+
   private HttpServer server;
 
   @BeforeEach
@@ -289,12 +295,11 @@ class NearwatchSinkTaskTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aTaskFailsOnOldDisksThatHaveItsClaimsAndALongerFeed(boolean isRestarted) {
+    task = lookingRarely();
     task.put(records("kept"));
-    var image = new HashMap<>(tenures);
     task.put(List.of(ad("a", "lost", 11)));
     task.preCommit(Map.of(ADS, new OffsetAndMetadata(12)));
-    tenures.clear();
-    tenures.putAll(image);
+    keptOfLeaders.add(1);
     lastTenure.addAndGet(1000);
     if (isRestarted) {
       restart();
@@ -303,6 +308,42 @@ class NearwatchSinkTaskTest {
     assertThatThrownBy(() -> task.put(List.of(ad("b", "later", 12))))
         .isNotInstanceOf(RetriableException.class)
         .hasMessageContaining("may lack records of ads-0");
+  }
+
+  @Test
+  void aPollIsWrittenAgainIfTheLogMayHaveGoneBackJustAfterIt() {
+    task = lookingRarely();
+    task.put(records("kept"));
+    afterBatch.set(() -> keptOfLeaders.add(1));
+    List<SinkRecord> poll = List.of(ad("a", "lost", 11));
+
+    mustBeRepeated(poll);
+    task.put(poll);
+
+    assertThat(sent("text")).containsExactly("kept", "lost", "lost");
+    assertThat(sent("key").get(2)).isEqualTo(sent("key").get(1));
+  }
+
+  @Test
+  void aNewLeaderThatHasAllStopsNoTask() {
+    task.put(records("kept"));
+    task.preCommit(Map.of(ADS, new OffsetAndMetadata(11)));
+    keptOfLeaders.add(1);
+    restart();
+
+    task.put(List.of(ad("b", "later", 11)));
+
+    assertThat(sent("text")).containsExactly("kept", "later");
+  }
+
+  /** As by default, many polls pass between two looks. */
+  private NearwatchSinkTask lookingRarely() {
+    task.stop();
+    var rare = new NearwatchSinkTask(Duration.ZERO, Duration.ofDays(1));
+    rare.initialize(worker);
+    rare.start(settings);
+    rare.open(Set.of(ADS));
+    return rare;
   }
 
   @ParameterizedTest
@@ -778,10 +819,7 @@ class NearwatchSinkTaskTest {
         noted.add(source);
       }
       answer(exchange, 200, "{'epoch':" + (restoredAt + (noted.contains(source) ? 1 : 0)) + "}");
-    } else if (source.contains(":witness:") && exchange.getRequestMethod().equals("POST")) {
-      tenures.put(source, lastTenure.incrementAndGet());
-      answer(exchange, 200, "{'epoch':" + lastTenure + "}");
-    } else if (source.matches(".*:(tenure|none|witness:.)")) {
+    } else if (source.matches(".*:(tenure|none)")) {
       answerTenure(exchange, source);
     } else if (exchange.getRequestMethod().equals("GET")) {
       answer(
@@ -805,7 +843,8 @@ class NearwatchSinkTaskTest {
       answer(
           exchange,
           200,
-          "{'position':%s,'age_ms':%d,'epoch':%d}".formatted(lastTenure, age, tenure));
+          "{'position':%s,'age_ms':%d,'epoch':%d%s}"
+              .formatted(lastTenure, age, tenure, runFields(exchange.getRequestURI().getQuery())));
       return;
     }
     JsonNode claim = Json.MAPPER.readTree(exchange.getRequestBody());
@@ -819,6 +858,21 @@ class NearwatchSinkTaskTest {
     } else {
       answer(exchange, 409, problem(409, ",'fenced':true"));
     }
+  }
+
+  /** A run is a leader, and how many writes had been sent by then. */
+  private String runFields(String query) {
+    String fields = ",'run':'%d-%d'".formatted(keptOfLeaders.size(), sent.size());
+    if (query == null) {
+      return fields;
+    }
+    int leader = Integer.parseInt(query.replaceAll("run=|-.*", ""));
+    int writes = Integer.parseInt(query.replaceAll(".*-", ""));
+    String since =
+        leader == keptOfLeaders.size()
+            ? "same_leader"
+            : writes <= keptOfLeaders.get(leader) ? "new_leader" : "lost";
+    return fields + ",'since_run':'" + since + "'";
   }
 
   private void answerBatch(HttpExchange exchange) throws IOException {
@@ -836,6 +890,7 @@ class NearwatchSinkTaskTest {
       String error = "{'error':" + problem(refusal, ",'fenced':" + isFenced) + "}\n";
       lines.append(refusal == 0 ? "{'position':1}\n" : error);
     }
+    afterBatch.getAndSet(() -> {}).run();
     answer(exchange, status, status == 200 ? lines.toString() : problem(status, ""));
   }
 

@@ -43,6 +43,15 @@ public final class HistoryGuard implements Seal.Origins {
    */
   public record Start(long least, long knownAt, boolean afresh) {}
 
+  /** What has happened since a run was given out. */
+  public enum Since {
+    /** So nothing that has been acknowledged meanwhile can be lost. */
+    SAME_LEADER,
+    /** The feed has all that it had then. It may lack what the old leader took afterwards. */
+    NEW_LEADER,
+    LOST
+  }
+
   private record Issued(History history, String run) {}
 
   private static final Start AFRESH = new Start(GatewayNode.NEWEST, 0, true);
@@ -165,6 +174,14 @@ public final class HistoryGuard implements Seal.Origins {
       throw unsure;
     }
     return hasLeft(resume.run(), resume.position(), /* openEnded= */ false, asked);
+  }
+
+  /** For a writer. Call it once the log has answered something that was sent after the run came. */
+  public Since since(String run) {
+    if (!hasLeft(run, 0, /* openEnded= */ true, Asked.ANSWERED)) {
+      return Since.SAME_LEADER;
+    }
+    return hasLeft(run, 0, /* openEnded= */ false, Asked.ANSWERED) ? Since.LOST : Since.NEW_LEADER;
   }
 
   /** Of a position that came with no run. Once one client has proved a loss, any may be of it. */

@@ -20,7 +20,7 @@ enum Endpoint {
   UNSUBSCRIBE("DELETE /v1/subscriptions/{id}", Right.SUBSCRIBE),
   RESUBSCRIBE("PUT /v1/subscriptions/{id}", Right.SUBSCRIBE),
   BATCH("POST /v1/batch", Right.POST, Right.SUBSCRIBE),
-  SOURCE("GET /v1/sources/{name}", Right.POST),
+  SOURCE("GET /v1/sources/{name}?run", Right.POST),
   CLAIM("POST /v1/sources/{name}/claim", Right.POST, Right.SUBSCRIBE),
   RESULT("GET /v1/subscriptions/{id}?min_position&run&token", Right.SUBSCRIBE, READ),
   EVENTS(

@@ -43,7 +43,7 @@ final class RequestDispatcher {
     this.shared = shared;
     this.origins = origins;
     writes = new WriteCalls(shared);
-    sources = new SourceCalls(shared.node().claims());
+    sources = new SourceCalls(shared.node());
     reads = new ReadCalls(shared);
     operator = new OperatorCalls(shared);
   }
@@ -184,7 +184,7 @@ final class RequestDispatcher {
       case EXPLAIN -> reads.explain(exchange, variable, query);
       case WATCH -> reads.watch(exchange, caller, query);
       case READ_TOKEN -> reads.readToken(exchange, caller, variable, query);
-      case SOURCE -> sources.look(exchange, variable);
+      case SOURCE -> sources.look(exchange, variable, query.text("run"));
       case CLAIM -> sources.claim(exchange, variable);
       case CHANGES -> ChangeCall.start(shared, exchange, caller, query);
       case ALERTS -> AlertCall.start(shared, exchange, caller, query);

@@ -87,6 +87,29 @@ class SourcesApiTest {
   }
 
   @Test
+  void aSourceTellsWhatHasHappenedToTheLogSinceARun() throws IOException {
+    cluster.raiseLevel();
+    String path =
+        "/v1/sources/load?run=" + client.get("/v1/sources/load").json().get("run").asText();
+    client.postAt(0, "bike", FENCE, "load@0");
+    JsonNode same = client.get(path).expect(200).json();
+    assertThat(same.get("since_run").asText()).isEqualTo("same_leader");
+
+    cluster.restartLog(0);
+
+    assertThat(client.get(path).json().get("since_run").asText()).isEqualTo("new_leader");
+    String later = client.get(path).json().get("run").asText();
+    client.get("/v1/sources/load?run=7").expect(400);
+    try (var other = new TestCluster(null, TestCluster.ROOMY);
+        var reader = new Client(other, null)) {
+      other.raiseLevel();
+      other.restartLog(5_000_000);
+      assertThat(reader.get("/v1/sources/load?run=" + later).json().get("since_run").asText())
+          .isEqualTo("lost");
+    }
+  }
+
+  @Test
   void aFenceThatCannotBeReadIsRefused() {
     for (String bad : new String[] {"load", "@1", "load@-1", "a b@1", "a@1, b@2", ""}) {
       assertThat(client.post("/v1/posts", "{" + POST, FENCE, bad).expect(400).body())
