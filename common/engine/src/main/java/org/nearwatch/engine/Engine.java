@@ -338,7 +338,10 @@ public final class Engine {
           judge.reaches.awaitFill(page(record), Arena.at(record), position);
         }
       }
-      subscribes.keep(i);
+      // What the store has of a search that was changed may be a mere stub.
+      if (i + 1 == subscribes.size() || subscribes.kind(i + 1) != RecordKind.REVISE) {
+        subscribes.keep(i);
+      }
     }
   }
 

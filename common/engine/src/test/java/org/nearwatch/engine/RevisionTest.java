@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.nearwatch.core.record.Phrases;
+import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Revision;
 import org.nearwatch.core.record.SubscribeFacts;
@@ -67,6 +69,19 @@ class RevisionTest {
     assertThat(hand.engine.referencedPositions()).containsExactlyInAnyOrder(moved, near);
     hand.play(Records.unsubscribe(key));
     assertThat(hand.engine.size()).isZero();
+  }
+
+  @Test
+  void aRebuildKeepsNoBodyOfAFirstSearch() {
+    var batch = new RecordBatch(new Phrases());
+    batch.add(10, Hand.search("a"));
+    batch.add(12, Revision.of(Records.key(Hand.search("a"), 0, 10), Hand.search("b")));
+    batch.add(11, Hand.search("c"));
+
+    hand.engine.adopt(batch, 20);
+
+    assertThat(List.of(batch.isKept(0), batch.isKept(1), batch.isKept(2)))
+        .containsExactly(false, true, true);
   }
 
   private long dropK() {

@@ -10,6 +10,7 @@ import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Revision;
 import org.nearwatch.storage.Stored;
 import org.nearwatch.store.index.Contents;
+import org.nearwatch.store.index.FirstSearches;
 import org.nearwatch.store.index.FormerSearches;
 
 /**
@@ -160,7 +161,10 @@ final class ShardIndex implements Contents.SubscribeWatcher {
         return;
       }
       Stored version = next.version();
-      if (Revision.alerts(version.record())) {
+      if (FirstSearches.isStub(version.record())) {
+        // A mend has borrowed it from a copy that no longer kept it for readers.
+        formers.forgetThrough(next.until());
+      } else if (Revision.alerts(version.record())) {
         long position = version.position();
         index.addFormer(position, version.record(), standsAlone(position), next.until());
       }

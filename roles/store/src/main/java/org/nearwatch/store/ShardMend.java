@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Link;
@@ -20,6 +21,7 @@ import org.nearwatch.store.index.Blanks;
 import org.nearwatch.store.index.Contents;
 import org.nearwatch.store.index.DamagedSegments;
 import org.nearwatch.store.index.Excerpt;
+import org.nearwatch.store.index.FirstSearches;
 import org.nearwatch.store.index.Image;
 import org.nearwatch.store.index.Patch;
 import org.nearwatch.store.index.Scar;
@@ -354,8 +356,14 @@ final class ShardMend {
   private boolean take(Patch patch, ExcerptLender.Loan loan) {
     ShardCheckpoint theirs = loan.from();
     History shared = theirs.history();
-    if (patch.takeRecords(
-        loan.excerpt().live(), at -> shared.has(from.ancestry().runs().at(at), at))) {
+    LongPredicate isShared = at -> shared.has(from.ancestry().runs().at(at), at);
+    // A stub is true only from its revision on, and that may be as late as the lender's checkpoint.
+    boolean takesStubs = theirs.position() <= from.position() && isShared.test(theirs.position());
+    List<Stored> records =
+        loan.excerpt().live().stream()
+            .filter(each -> takesStubs || !FirstSearches.isStub(each.record()))
+            .toList();
+    if (patch.takeRecords(records, isShared)) {
       return true;
     }
     boolean tookWord = from.mayLeadTo(theirs, losses) && patch.takeWord(loan.excerpt());

@@ -158,6 +158,7 @@ final class Upkeep {
       ageIfDue(now);
       mergeMayBeDue = true;
     }
+    contents.firstSearches().step();
     boolean due =
         unsavedMerge
             || !trail.equals(savedTrail)

@@ -40,7 +40,8 @@ import org.nearwatch.testkit.SimDisk;
  * is rewritten, it gives the answers of a sound one or refuses, and has no removed post.
  */
 class DamagedIndexTest {
-  private static final int STRIDE = 260;
+  private static final int BLOCK = 256;
+  private static final int STRIDE = BLOCK + Integer.BYTES;
 
   private interface Ask {
     Object of(Contents contents) throws IOException;
@@ -265,11 +266,13 @@ class DamagedIndexTest {
   private SimDisk spoilt(int block) throws IOException {
     SimDisk disk = soundDisk.copy();
     String name = image.files().getFirst().name();
-    String file = new String(disk.readAll(name), ISO_8859_1);
+    // A block's checksum may lie amid a record's head.
+    String content =
+        new String(disk.readAll(name), ISO_8859_1).replaceAll("(?s)(.{" + BLOCK + "}).{4}", "$1");
     for (byte[] record : doomed.values()) {
-      int head = file.indexOf(new String(record, 0, 9, ISO_8859_1));
+      int head = content.indexOf(new String(record, 0, 9, ISO_8859_1));
       assertThat(head).isNotNegative();
-      spoil(disk, name, head);
+      spoil(disk, name, head / BLOCK * STRIDE + head % BLOCK);
     }
     spoil(disk, name, block * STRIDE);
     return disk;

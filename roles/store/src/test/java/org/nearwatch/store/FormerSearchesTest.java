@@ -162,16 +162,16 @@ class FormerSearchesTest {
     int eraseSeconds = 300;
     start(Rig.SETTINGS.with(Setting.ERASE_SECONDS, eraseSeconds), 1 << 30);
     subscribe("lasting", ALERTING, 100);
-    SubscriptionKey changed = subscribe("first");
+    SubscriptionKey changed = subscribe("private");
     revise(changed, "secretive", ALERTING);
     revise(changed, "last", ALERTING);
     unsubscribe(List.of(subscribe("confidential")));
 
     rig.world.runFor(1000L * eraseSeconds / 3);
-    assertThat(files()).contains("secretive", "confidential");
+    assertThat(files()).contains("private", "secretive", "confidential");
     rig.world.runFor(1000L * eraseSeconds / 3 * 2);
 
-    assertThat(files()).contains("lasting").doesNotContain("secretive", "confidential");
+    assertThat(files()).contains("lasting").doesNotContain("private", "secretive", "confidential");
     assertThat(rig.figure("s0", "alert_former_bytes")).isZero();
   }
 

@@ -56,6 +56,7 @@ public final class Contents {
   private final List<Run> runs = new ArrayList<>();
 
   private final Renewals renewals = new Renewals(runs);
+  private final FirstSearches firstSearches = new FirstSearches(runs);
   private final LongSortedSet superseded;
   private final FormerSearches formerSearches;
   private final RecentRemoves removes = new RecentRemoves();
@@ -103,6 +104,7 @@ public final class Contents {
         contents.recount();
       }
       contents.formerSearches.holdAll();
+      contents.firstSearches.beginPass();
     } catch (IOException e) {
       contents.close();
       throw e;
@@ -395,14 +397,20 @@ public final class Contents {
     return formerSearches;
   }
 
+  public FirstSearches firstSearches() {
+    return firstSearches;
+  }
+
   /** Adds a {@link Revision} in the place of any that its subscribe has, if that is live. */
   public void revise(long position, byte[] revision) throws IOException {
     SubscriptionKey key = Records.key(revision, 0, position);
     Renewals.Found older = renewals.of(key.position());
     Doc subscribe = subscribeOf(key);
     if (subscribe != null) {
-      subscribe.run.states.renewed.set(subscribe.number);
       retire(key.position(), subscribe, older, position);
+      if (older == null) {
+        subscribe.run.states.outdate(subscribe.number);
+      }
     }
     if (subscribe != null || blanks.meet(key.position(), key.position())) {
       addBeside(position, revision);
@@ -436,6 +444,7 @@ public final class Contents {
   /** A removed record is kept until the second call after its removal, and then until a rewrite. */
   public void age() {
     removes.age();
+    firstSearches.retry();
     runs.forEach(run -> run.states.age());
   }
 
@@ -454,7 +463,8 @@ public final class Contents {
     for (Run run : runs) {
       int doc = run.find(position);
       if (doc >= 0 && !run.states.isGone(doc)) {
-        return run.record(doc);
+        byte[] record = run.record(doc);
+        return FirstSearches.isStub(record) ? null : record;
       }
     }
     return null;
@@ -845,10 +855,15 @@ public final class Contents {
     return files(runs);
   }
 
-  /** Whether a segment that bears such a time of day keeps a doc which is gone. */
+  /**
+   * Whether a segment that bears such a time of day keeps a doc which is gone, or a first search.
+   */
   public boolean keepsGoneDocs(LongPredicate isOld) {
     return segments(runs).stream()
-        .anyMatch(each -> each.states.gone() > 0 && isOld.test(each.writtenAtMillis));
+        .anyMatch(
+            each ->
+                isOld.test(each.writtenAtMillis)
+                    && each.states.keepsErasable(formatLevel.getAsInt()));
   }
 
   static List<SegmentFile> files(List<Run> runs) {

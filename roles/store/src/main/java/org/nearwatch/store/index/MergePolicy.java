@@ -30,7 +30,7 @@ record MergePolicy(List<IndexSegment> segments, int level, List<Scar> scars) {
   /** A merge may take the largest size over this as heap. */
   private static final double BYTES_A_HEAP_BYTE = 2.5;
 
-  /** {@code isOld} says whether a segment that bears a time of day may keep no doc that is gone. */
+  /** {@code isOld} says whether a segment that bears a time of day may keep nothing erasable. */
   @Nullable Rewrite due(long largestBytes, LongPredicate isOld) {
     List<IndexSegment> free = segments.stream().filter(this::mayBeRewritten).toList();
     for (IndexSegment segment : free) {
@@ -56,7 +56,7 @@ record MergePolicy(List<IndexSegment> segments, int level, List<Scar> scars) {
   private boolean isDue(IndexSegment segment, LongPredicate isOld) {
     Scar scar = scarOf(segment);
     return shareLeft(segment) == 0
-        || (shareLeft(segment) < 1 && isOld.test(segment.writtenAtMillis))
+        || (isOld.test(segment.writtenAtMillis) && segment.states.keepsErasable(level))
         || (level >= PostDigests.LEVEL && !segment.hasDigests())
         || (scar != null && (scar.reachesIndex() || segment.canSettleADoubt()));
   }

@@ -13,8 +13,9 @@ import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.DiskFile;
 
 /**
- * Makes one segment of neighbouring runs, without the docs that are gone. It is begun and ended on
- * the loop, by {@link Contents}, and written on any thread. The runs serve meanwhile.
+ * Makes one segment of neighbouring runs, without the docs that are gone, and with stubs for {@link
+ * FirstSearches}. It is begun and ended on the loop, by {@link Contents}, and written on any
+ * thread. The runs serve meanwhile.
  */
 public final class Rewrite {
   private static final int LEFT_OUT = Integer.MIN_VALUE;
@@ -26,6 +27,9 @@ public final class Rewrite {
 
   /** For each run, as they were when it began. */
   final List<States> states;
+
+  /** For each run, the docs that become stubs. */
+  private final List<BitSet> stubs;
 
   /** For each run, each doc's number in the segment, inverted unless it was live. */
   private final List<int[]> numbers = new ArrayList<>();
@@ -46,6 +50,7 @@ public final class Rewrite {
     this.formatLevel = formatLevel;
     this.scar = scar;
     states = runs.stream().map(run -> run.states.copy()).toList();
+    stubs = states.stream().map(each -> each.dueStubs(formatLevel)).toList();
   }
 
   /** What the written segment still lacks. */
@@ -124,7 +129,9 @@ public final class Rewrite {
       number(
           all.run,
           all.doc,
-          isGone ? LEFT_OUT : writer.add(from.position, from.record, from.digests));
+          isGone
+              ? LEFT_OUT
+              : writer.add(from.position, asKept(all.run, all.doc, from.record), from.digests));
     }
   }
 
@@ -144,7 +151,7 @@ public final class Rewrite {
         long position = own.position(doc);
         byte[] record = null;
         try {
-          record = own.record(doc);
+          record = asKept(0, doc, own.record(doc));
         } catch (DamageException e) {
           if (!SpoiltDoc.isSpoilt(e) || (old.isLive(doc) && !known.positions().has(position))) {
             throw e;
@@ -164,10 +171,17 @@ public final class Rewrite {
     }
   }
 
+  private byte[] asKept(int run, int doc, byte[] record) {
+    return stubs.get(run).get(doc) ? FirstSearches.stubOf(record) : record;
+  }
+
   private void number(int run, int oldDoc, int doc) {
     States old = states.get(run);
     if (doc != LEFT_OUT) {
       carried.take(doc, old, oldDoc);
+      if (stubs.get(run).get(oldDoc)) {
+        carried.outdated.clear(doc);
+      }
     }
     numbers.get(run)[oldDoc] = doc == LEFT_OUT || old.isLive(oldDoc) ? doc : ~doc;
   }

@@ -28,6 +28,9 @@ final class States {
   /** Docs that age no further than {@link #AGED}. See {@link FormerSearches}. */
   final BitSet held = new BitSet();
 
+  /** Subscribes that have been revised, and are no stubs yet. See {@link FirstSearches}. */
+  final BitSet outdated = new BitSet();
+
   private States(byte[] packed, int gone) {
     this.packed = packed;
     this.gone = gone;
@@ -50,6 +53,7 @@ final class States {
     States copy = new States(packed.clone(), gone);
     copy.renewed.or(renewed);
     copy.held.or(held);
+    copy.outdated.or(outdated);
     return copy;
   }
 
@@ -89,9 +93,30 @@ final class States {
     set(doc, REMOVED);
   }
 
+  void outdate(int subscribe) {
+    renewed.set(subscribe);
+    outdated.set(subscribe);
+  }
+
+  /** The outdated docs that no reader of alerts needs, and that a rewrite would make stubs of. */
+  BitSet dueStubs(int formatLevel) {
+    BitSet due = new BitSet();
+    if (formatLevel >= FirstSearches.LEVEL) {
+      due.or(outdated);
+      due.andNot(held);
+    }
+    return due;
+  }
+
+  /** Whether a rewrite would erase anything. */
+  boolean keepsErasable(int formatLevel) {
+    return gone > 0 || !dueStubs(formatLevel).isEmpty();
+  }
+
   void take(int doc, States other, int otherDoc) {
     set(doc, other.of(otherDoc));
     held.set(doc, other.held.get(otherDoc));
+    outdated.set(doc, other.outdated.get(otherDoc));
   }
 
   /** Brings every removed doc one state nearer to its end. */
@@ -105,15 +130,20 @@ final class States {
 
   /** Gives the docs whose states have changed since a copy was made. */
   void forEachChange(States copy, IntConsumer docs) {
-    BitSet heldOrLetGo = (BitSet) held.clone();
-    heldOrLetGo.xor(copy.held);
-    heldOrLetGo.stream().forEach(docs);
+    forEachDifference(held, copy.held, docs);
+    forEachDifference(outdated, copy.outdated, docs);
     for (int at = 0; at < copy.packed.length; at++) {
       int changed = packed[at] ^ copy.packed[at];
       for (int bits = (changed | (changed >> 1)) & LOW_BITS; bits != 0; bits &= bits - 1) {
         docs.accept(4 * at + Integer.numberOfTrailingZeros(bits) / 2);
       }
     }
+  }
+
+  private static void forEachDifference(BitSet one, BitSet other, IntConsumer docs) {
+    BitSet differing = (BitSet) one.clone();
+    differing.xor(other);
+    differing.stream().forEach(docs);
   }
 
   private int of(int doc) {
