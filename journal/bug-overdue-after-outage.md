@@ -17,7 +17,10 @@ One trap: for a post whose renewal no node can read, the store gave the first ex
 
 **Cost.** None that shows.
 
-**A wrong guess.** At first the receipt of such a put still named the old post in `replaced`, which looked harmless. Four fault tests failed on it, and rightly: the feed said `expired` of a post that a receipt called replaced. The log now answers it as a new post. A reviewer saw that log nodes of 0.6.0 would store another answer, and so differ in an audit. So all this begins at format level 4. Until an upgrade is finalized, such a put is still an edit.
+**A wrong guess.** At first the receipt of such a put still named the old post in `replaced`, which looked harmless. Four fault tests failed on it, and rightly: the feed said `expired` of a post that a receipt called replaced. The log now answers it as a new post. A reviewer saw that log nodes of 0.6.0 would store another answer, and so differ in an audit. So all this begins at format level 4.
+
+**Before the finalize** such a put was at first still an edit. It now waits for the sweep, within its 5 s, and is then new. The gateway could write that sweep itself. But a store node of 0.6.0 gives the first expiry of a post whose renewal it cannot read, so the gateway would remove a live post and alert it as `new`.
+Waiting is right in that case too: nothing sweeps the post, and the put goes on once a new node answers. At level 4 no such node is left (`EditorTest.beforeTheFourthLevelAPutWaitsUntilItsOverduePostHasBeenSwept`).
 
 **Later: a change brought an overdue search back.** After an outage a `PUT` of a search that had expired long ago got a receipt if it beat the sweep, and 410 if not. To answer 410 alone would not do: a read would then still find the search, and a gateway with a slower clock could change it.
 So the gateway writes the expiry first, as the sweep would, and looks again. That is a record of level 3, so it needs no finalize (`ExpiredPostsTest.aChangeDoesNotBringBackAnOverdueSearchThatNothingHasSwept`).

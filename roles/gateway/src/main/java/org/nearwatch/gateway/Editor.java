@@ -85,6 +85,8 @@ final class Editor {
   /** For the removes of all runs. The second half is kept for the first edit of each. */
   private static final int ALL_BYTES = 16 << 20;
 
+  private static final long SWEEP_POLL_MILLIS = 100;
+
   private static final Outcome UNKNOWN = new Outcome(Status.UNKNOWN, 0, null);
 
   /** Asks one copy of a shard for its ids' live posts, oldest first. */
@@ -225,18 +227,25 @@ final class Editor {
     return SubscribeFacts.of(version, Revision.searchAt(version, 0)).owner();
   }
 
-  /**
-   * Whether an id's posts should all have been swept by now, as after an outage. A post that
-   * follows them is new, just as if they had been.
-   */
+  /** A post that follows such posts is new, just as if they had been swept. */
   private boolean haveLapsed(List<Stored> live) {
+    return plan.get().level() >= Edit.LAPSE_LEVEL && areOverdue(live);
+  }
+
+  /** At the one level that has alerts and no such edits, that post waits for the sweep instead. */
+  private boolean mustBeSwept(List<Stored> live) {
+    return plan.get().level() == Records.SEARCH_LEVEL && areOverdue(live);
+  }
+
+  /** Whether an id's posts should all have been swept by now, as after an outage. */
+  private boolean areOverdue(List<Stored> live) {
     for (Stored each : live) {
       long expiry = PostFacts.expiresAtMillis(each.record(), 0);
       if (expiry == PostFacts.UNKNOWN || !isOverdue(expiry)) {
         return false;
       }
     }
-    return !live.isEmpty() && plan.get().level() >= Edit.LAPSE_LEVEL;
+    return !live.isEmpty();
   }
 
   private boolean isOverdue(long expiryMillis) {
@@ -305,6 +314,7 @@ final class Editor {
     private List<Write> run = List.of();
     private final List<Write.@Nullable Draft> drafts = new ArrayList<>();
     private boolean hasLostRace;
+    private boolean awaitsSweep;
     private final Map<Integer, LifeEnd> lifeEnds = new HashMap<>();
 
     /** The run's posts that go without an answer from their shards. */
@@ -346,6 +356,7 @@ final class Editor {
       drafts.clear();
       unseen.clear();
       refusals.clear();
+      awaitsSweep = false;
       preludes.clear();
       repeats = plan.get().level() < Edit.CONTENT_LEVEL ? new EarlyRepeats() : null;
       int lookups = 0;
@@ -469,6 +480,9 @@ final class Editor {
         revise(index, live, readAt, first);
       } else if (!time.hasEarliest() && draft(index).post() != null && haveLapsed(live)) {
         stopAt(index, Expiries.NO_TIME);
+      } else if (draft(index).post() != null && mustBeSwept(live)) {
+        stopAt(index, null);
+        awaitsSweep = true;
       } else if (isPost(index)) {
         Edit edit = replace(draft(index), live, readAt, index < run.size() - 1);
         hold(index, edit, first);
@@ -621,6 +635,8 @@ final class Editor {
         end(stop);
       } else if (!lostRace && obstacle != null) {
         end(new Outcome(Status.NO_STORE, 0, null, obstacle));
+      } else if (awaitsSweep) {
+        loop.schedule(SWEEP_POLL_MILLIS, this::goOn);
       } else {
         goOn();
       }

@@ -273,6 +273,27 @@ class EditorTest {
     assertThat(live.values()).singleElement().matches(post -> PostFacts.origin(post) != null);
   }
 
+  @Test
+  void beforeTheFourthLevelAPutWaitsUntilItsOverduePostHasBeenSwept() {
+    var gateway = atThirdLevel();
+    lifeEndMillis = world.wallMillis() + 1000;
+    gateway.run(put("a", "desk"));
+    long old = live.keySet().iterator().next();
+    world.runFor(10_000);
+    lifeEndMillis = world.wallMillis() + 60_000;
+    assertThat(gateway.run(put("b", "lamp"), put("a", "desk")).getLast()).isEqualTo("503");
+    List<String> answers = new ArrayList<>();
+
+    gateway.send(answers, put("a", "desk"));
+    world.runFor(500);
+    byte[] remove = Removal.of(old, live.get(old), Removal.Reason.EXPIRED);
+    log.append(List.of(new Write(Edit.sweep(end, List.of(remove)).toRecord(), null)));
+    world.await("the answer", 1000, () -> !answers.isEmpty());
+
+    assertThat(answers.getFirst()).contains("position").doesNotContain("replaced");
+    assertThat(live).hasSize(2);
+  }
+
   private Gateway atThirdLevel() {
     raiseLevel();
     log.propose(new PlanChange(plan.version(), List.of(new Step.SetLevel(Edit.CONTENT_LEVEL))));
