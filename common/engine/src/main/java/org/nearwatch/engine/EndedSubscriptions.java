@@ -3,6 +3,7 @@ package org.nearwatch.engine;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
@@ -16,7 +17,8 @@ import org.nearwatch.core.wire.WireWriter;
  * How subscriptions ended of which the plan would say otherwise, since it knows losses only by
  * area. There are none until a group is given up, and then only of subscriptions older than that.
  *
- * <p>It also knows the last few that expired, for their streams.
+ * <p>It also knows the last few that expired, for their streams, and all whose watches have yet to
+ * be told. It cannot know all: see journal/bug-moved-group-forgets-expiry.md.
  */
 public final class EndedSubscriptions {
   /** A subscription was unsubscribed at a position, or else given up there. */
@@ -33,6 +35,10 @@ public final class EndedSubscriptions {
 
   private final Long2ObjectSortedMap<Fate> bySubscription = new Long2ObjectAVLTreeMap<>();
   private final LongLinkedOpenHashSet expired = new LongLinkedOpenHashSet(0);
+
+  /** Like the watches themselves, these are this copy's own. */
+  private final LongOpenHashSet expiredWhileWatched = new LongOpenHashSet(0);
+
   private long notedThrough;
 
   EndedSubscriptions() {}
@@ -71,8 +77,16 @@ public final class EndedSubscriptions {
     }
   }
 
+  void expiredWhileWatched(long subscription) {
+    expiredWhileWatched.add(subscription);
+  }
+
+  void unwatched(long subscription) {
+    expiredWhileWatched.remove(subscription);
+  }
+
   public boolean hasJustExpired(long subscription) {
-    return expired.contains(subscription);
+    return expired.contains(subscription) || expiredWhileWatched.contains(subscription);
   }
 
   List<EndedSubscriptions> partition(int parts, ToIntFunction<SubscriptionKey> partOf) {

@@ -361,12 +361,16 @@ public final class Engine {
       judge.trail.departs(store, page(record), Arena.at(record), judge.reaches.tickEnd);
     }
     int[] terms = Subscriptions.allTerms(page(record), Arena.at(record));
+    boolean isWatched = Subscriptions.has(page(record), Arena.at(record), Subscriptions.WATCHED);
     judge.reaches.forget(key.position());
     store.remove(record);
     store.subscriptions.versions.forget(key.position());
     ended.unsubscribed(key, batch.position(pick));
     if (Records.isExpiry(batch.array(pick), batch.offset(pick), batch.length(pick))) {
       ended.expired(key.position());
+      if (isWatched) {
+        ended.expiredWhileWatched(key.position());
+      }
     }
     for (int term : terms) {
       summaries.noteDeparture(store, term);
@@ -613,6 +617,8 @@ public final class Engine {
         judge.usage.isWatched(subscription);
         judge.reaches.wants.note(page(record), Arena.at(record));
       }
+    } else if (!on) {
+      ended.unwatched(subscription);
     }
     return record != Blocks.NONE;
   }
