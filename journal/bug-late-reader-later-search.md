@@ -45,7 +45,14 @@ An index on the disk by term, box and time would lift the limit. It was not trie
 - The log keeps a day of feed for a day after the last search has ended.
 - A copy that has lost a held record to damage, and was mended, cannot serve the readers from before. Another copy does, unless all were damaged.
 - Finding takes about 14 µs a post, where 0.6.0 took 12.2: `bench alert-index --searches 800000`, one run of each side by side on crowded cores. Rendering, which did not change, was 12% slower in that run too.
-- Until format level 4, the old rule holds.
+- The old rule holds for the changes that a copy applied under 0.6.0, which kept nothing of them.
+
+## Before the finalize
+
+At first all this waited for format level 4, so an operator who tried the new release for a week kept the bug for that week. It need not wait. The list is at the checkpoint's end, where 0.6.0 stops reading, in a file and in a fetch alike. That release ages the held docs like any others, and its next checkpoint says that none was kept, which is true.
+A gateway of 0.6.0 hears of a horizon in the words for a trimmed feed. Copies of the two releases may give a late reader different alerts, but those of 0.6.0 were wrong anyway.
+
+For the changes before that, only a 410 to every reader that is behind would be exact, since an unsubscribe has left no trace. That loses all their other alerts too, so it was not done.
 
 ## Wrong guesses
 

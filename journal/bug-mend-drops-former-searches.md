@@ -8,6 +8,8 @@
 
 **Fix.** The patch also carries the listed docs that it can read, as removed ones.
 
-**What is left.** A former search in the bad block itself is not borrowed or corrected, so readers from before its end still get 410 if no other copy has it.
+**Later: one in the bad block itself.** It was given up at once, though a live record would have been rescued. The patch now turns a single flipped bit back, and asks the feed for the record, which has it if the search was made or changed within the retention.
 
-**Test.** `FormerSearchesTest.aMendOfTheOnlyCopyKeepsThoseThatItCanRead`.
+**What cannot be mended.** If no disk has the record, nothing can tell which posts it matched. Two feeds that differ only in its words leave the same readable bytes, and owe different alerts. To go on would be a silent gap in one of them, so the reader gets 410, as it is promised.
+
+**Tests.** `FormerSearchesTest.aMendOfTheOnlyCopyKeepsThoseThatItCanRead`, and the one after it.

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.cluster.Signal;
@@ -18,10 +20,14 @@ import org.nearwatch.core.record.Revision;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Tags;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.Edit;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
 import org.nearwatch.store.AlertDesk.Sent;
+import org.nearwatch.store.index.Blanks;
+import org.nearwatch.store.index.Contents;
 import org.nearwatch.testkit.SimDisk;
 
 /** Each post is judged by the searches of its time, however late its alerts are read. */
@@ -143,18 +149,86 @@ class FormerSearchesTest {
     long end = rig.committed;
     rig.await("a checkpoint", () -> rig.status("s0").durablePosition() >= end);
     rig.machine("s0").kill();
-    SimDisk disk = rig.machine("s0").disk();
-    for (String name : rig.segments("s0")) {
-      int at = new String(disk.readAll(name), ISO_8859_1).indexOf("J".repeat(100));
-      for (int bit = 0; at >= 0 && bit < 4; bit++) {
-        disk.flipBit(name, at + junk.length / 2, bit);
-      }
-    }
+    flipInJunk(4, junk.length);
     rig.start("s0");
     rig.await("the mend", () -> rig.figure("s0", "shard_mends_total") > 0);
 
     assertThat(desk.readAllAfter(post - 1).alerted())
         .containsExactly(keys.get(0).position(), keys.get(1).position());
+  }
+
+  /** If nothing has the record, nothing can tell which alerts it called for. */
+  @ParameterizedTest
+  @CsvSource({"1, true, true", "4, false, true", "4, true, false"})
+  void oneThatIsDamagedIsCorrectedOrReadFromTheFeedOrElseItsReaderIsTold(
+      int bits, boolean isTrimmed, boolean isServed) throws IOException {
+    start(
+        Rig.SETTINGS.with(Setting.STORE_SHARDS, 1).with(Setting.ALERT_RETENTION_SECONDS, 60),
+        1 << 30);
+    byte[] junk = "J".repeat(12_000).getBytes(ISO_8859_1);
+    SubscriptionKey lasting = subscribe("red");
+    letTheFeedGo();
+    SubscriptionKey ended = subscribe("red", ALERTING.with(Tags.Tag.DATA, junk), 1).getFirst();
+    if (isTrimmed) {
+      letTheFeedGo();
+    }
+    long post = desk.post("red");
+    unsubscribe(List.of(ended));
+    long end = rig.committed;
+    rig.await("a checkpoint", () -> rig.status("s0").durablePosition() >= end);
+    rig.machine("s0").kill();
+    flipInJunk(bits, junk.length);
+    rig.start("s0");
+    rig.await(
+        "a new copy",
+        () -> rig.figure("s0", "shard_damages_total") > 0 && rig.problems().isEmpty());
+    rig.world.runFor(5000);
+
+    AlertDesk.Reader reader = desk.readAllAfter(post - 1);
+
+    assertThat(reader.oldest).isEqualTo(isServed ? 0 : end);
+    assertThat(reader.alerted())
+        .isEqualTo(isServed ? List.of(lasting.position(), ended.position()) : List.of());
+  }
+
+  private void letTheFeedGo() {
+    long end = rig.committed;
+    IntStream.range(0, 20).forEach(_ -> rig.pad());
+    rig.world.runFor(65_000);
+    rig.trimPast(end);
+  }
+
+  private void flipInJunk(int bits, int length) throws IOException {
+    SimDisk disk = rig.machine("s0").disk();
+    for (String name : rig.segments("s0")) {
+      int at = new String(disk.readAll(name), ISO_8859_1).indexOf("J".repeat(100));
+      for (int bit = 0; at >= 0 && bit < bits; bit++) {
+        disk.flipBit(name, at + length / 2, bit);
+      }
+    }
+  }
+
+  @Test
+  void theyAreKeptBeforeTheFinalizeInACheckpointThatTheLastReleaseReads() throws IOException {
+    Contents contents = Contents.empty(0);
+    contents.writeAt(() -> 3);
+    byte[] search = AlertDesk.search(0, "red", ALERTING, 1);
+    contents.add(1, search);
+    contents.unsubscribe(Records.key(search, 0, 1), 2);
+    Contents.Snapshot snapshot = contents.snapshot();
+    SimDisk disk = new SimDisk();
+    snapshot.rewrite().write(disk, "segment", 1, 0);
+    byte[] saved =
+        new ShardCheckpoint(0, 2, 0, snapshot.image()).writeAll(new WireWriter()).toBytes();
+
+    Contents loaded =
+        Contents.open(0, ShardCheckpoint.readAll(0, new WireReader(saved)).image(), disk);
+
+    assertThat(loaded.formerSearches().after(0).version().record()).isEqualTo(search);
+    assertThat(loaded.level()).isEqualTo(3);
+    WireReader asOfOld = new WireReader(saved);
+    assertThat(ShardCheckpoint.read(0, asOfOld).image().files()).hasSize(1);
+    assertThat(Blanks.read(asOfOld).areAny()).isFalse();
   }
 
   @Test

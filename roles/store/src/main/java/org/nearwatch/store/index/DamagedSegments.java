@@ -98,8 +98,21 @@ public record DamagedSegments(Disk disk, Image image, long position, boolean cor
         patch.addOwn(doc, remains.doc(doc));
       }
       LongSet former = new LongOpenHashSet(image.formerSearches().versions());
+      LongSet unread = new LongOpenHashSet();
       for (int doc : remains.removedDocs(each -> each > coveredThrough && former.contains(each))) {
-        patch.addRemoved(remains.doc(doc));
+        Stored version = remains.doc(doc);
+        patch.addRemoved(version);
+        if (version.record().length == 0) {
+          unread.add(version.position());
+        }
+      }
+      if (!unread.isEmpty()) {
+        // No other copy lends a removed doc, so the last resort comes at once.
+        try (ReadableRecords guessed = corrected().open(part)) {
+          List<Stored> versions =
+              Arrays.stream(guessed.removedDocs(unread::contains)).mapToObj(guessed::doc).toList();
+          var _ = patch.takeRecords(versions, _ -> true);
+        }
       }
       return patch;
     }

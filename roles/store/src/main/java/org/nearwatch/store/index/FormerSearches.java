@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.record.Records;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
@@ -16,8 +17,11 @@ import org.nearwatch.storage.Stored;
  * Confined to the loop. See journal/bug-late-reader-later-search.md.
  */
 public final class FormerSearches {
-  /** The format level from which they are kept. */
-  public static final int LEVEL = 4;
+  /**
+   * The format level from which searches alert, and so from which they are kept. 0.6.0 passes over
+   * their list at a checkpoint's end, and its own checkpoints say that none was kept.
+   */
+  public static final int LEVEL = Records.SEARCH_LEVEL;
 
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -38,7 +42,7 @@ public final class FormerSearches {
   public record Saved(long since, long horizon, long[] versions, long[] ends) {
     public static final Saved NONE = new Saved(NEVER, 0, new long[0], new long[0]);
 
-    /** Whether it says anything that a release from before the level would not assume. */
+    /** Whether it says anything that 0.6.0 would not assume. */
     public boolean isAny() {
       return since != NEVER;
     }

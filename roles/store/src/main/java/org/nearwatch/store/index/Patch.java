@@ -11,6 +11,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.storage.Stored;
@@ -21,8 +22,11 @@ public final class Patch {
 
   private final Long2ObjectSortedMap<byte[]> records = new Long2ObjectAVLTreeMap<>();
 
-  /** Removed docs that are still {@link FormerSearches needed}. None is borrowed. */
+  /** Removed docs that are still {@link FormerSearches needed}. */
   private final Long2ObjectSortedMap<byte[]> removed = new Long2ObjectAVLTreeMap<>();
+
+  /** Those that cannot be read. The feed may have them, but the patch is whole without them. */
+  private final LongSortedSet unreadRemoved = new LongAVLTreeSet();
 
   /** Where there may be a live doc whose record it lacks. */
   private final Stretches wanted = new Stretches();
@@ -96,10 +100,12 @@ public final class Patch {
     add(doc);
   }
 
-  /** Keeps a removed doc, unless its record is empty. */
+  /** Keeps a removed doc, or notes it if its record is empty. */
   void addRemoved(Stored doc) {
     if (doc.record().length > 0) {
       removed.put(doc.position(), doc.record());
+    } else {
+      unreadRemoved.add(doc.position());
     }
   }
 
@@ -130,10 +136,13 @@ public final class Patch {
     passedOver = wanted().last();
   }
 
-  /** The next position of a live doc whose record it lacks, or 0. */
+  /** The next position of a doc whose record it lacks, or 0. */
   public long unreadAfter(long position) {
-    LongIterator later = unread.iterator(position);
-    return later.hasNext() ? later.nextLong() : 0;
+    return Stream.of(unread.iterator(position), unreadRemoved.iterator(position))
+        .filter(LongIterator::hasNext)
+        .mapToLong(LongIterator::nextLong)
+        .min()
+        .orElse(0);
   }
 
   /** Whether it knows the position of every live doc. */
@@ -149,11 +158,12 @@ public final class Patch {
   public boolean takeRecords(List<Stored> docs, LongPredicate isShared) {
     int before = unread.size();
     for (Stored doc : docs) {
-      if (doc.record().length > 0
-          && isShared.test(doc.position())
-          && unread.remove(doc.position())) {
+      boolean isOfUse = doc.record().length > 0 && isShared.test(doc.position());
+      if (isOfUse && unread.remove(doc.position())) {
         wanted.remove(doc.position(), doc.position());
         add(doc);
+      } else if (isOfUse && unreadRemoved.remove(doc.position())) {
+        addRemoved(doc);
       }
     }
     return unread.size() < before;
