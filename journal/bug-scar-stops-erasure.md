@@ -128,3 +128,9 @@ This is **still open, and is not shown to be impossible**. `BlanksTest.theOtherS
 | Go on from the log's oldest position with blanks, and strike each later removal from them, so that an earlier checkpoint can say what is live | Not built. The list is on the heap and in every checkpoint, and may grow to all the shard's records. A mend would also hold the whole shard on the heap, where it now holds one segment. Either could end the node, and its sound shards with it |
 | Let each holder copy the shard's part of the feed to its own disk, with every tick's checksum | Not built. It needs no heap, but a new file and a service by which the old folder reads it. And it is lost if the old folder takes the place of the damaged one, as on a single server |
 | Let the log write its old files anew without the other shards' records | Not built. It alone keeps every remedy. But ticks are chained by checksums of their content, by which log nodes mend one another and copies tell histories apart |
+
+**The three that were not built cannot work.** Today an old folder brings everything back even if it takes the ruined one's place, on every store node at once (`soDoesOneThatTakesTheRuinedFoldersPlace`). After that swap nothing is left of what the store nodes had kept, so the second and third options are then the same as the first, which loses the shard.
+I was wrong that the fourth keeps every remedy. The old folder's other shards are just as old, and need their own records from the log. So the log must keep every record that is still live, of every shard.
+
+That leaves one design: to blank only the removed posts, with their removes, in the log's files. The checksums would allow it. They are CRCs, so four spare bytes in a record can keep both its tick's and its frame's as they were.
+But the feed would then no longer say what was true at those positions. Matchers, readers of alerts, `/v1/feed` and backups would each have to treat it as trimmed, while store nodes read on, and a log node would have to work out what is live and write to files that never change today. **It is not built**, and one reader that was missed would give wrong results.

@@ -213,6 +213,19 @@ class BlanksTest {
     assertThat(rig.machine("s0").disk().list()).noneMatch(name -> name.startsWith(Shelf.UNREAD));
   }
 
+  /** So nothing that a store node keeps can stand in for the feed, of this shard or of another. */
+  @ParameterizedTest
+  @EnumSource
+  void soDoesOneThatTakesTheRuinedFoldersPlace(Ruin ruin) throws IOException {
+    ruin(ruin);
+    churnForAWhile();
+
+    rig.restartOn("s0", sound);
+    rig.awaitWhole();
+
+    rig.checkAlone("s0");
+  }
+
   @ParameterizedTest
   @EnumSource
   @KnownBug(
