@@ -52,3 +52,28 @@ The second rule, with one more condition: the least wait has not grown by 250 ms
 
 It does not tell the two leaders apart for good. Once the writers' windows are full, the waits of a leader at its limit stop growing too, and 10 s later it hands over. That is accepted: its writers are late already, the pause is at most half a second,
 and the heir has no usual rate, so it happens once. The other leader would be late until an operator came. Only the model was run, and not real nodes.
+
+## By the nodes' times
+
+All of the above went with `LeaderPace`. It [kept a leader that was slow before the load came](bug-slow-leader-stays.md). And since the leader grants credit, a full log has steady waits, so growing ones no longer mark an overload.
+
+The second option of the first table is now built, as `Succession`. Each node reports the time by the clock that it takes to apply a byte, over about a second. A leader that has been late for 2 s, while a follower took under two thirds of its time, gives way to such a one.
+The figure travels in the heartbeats. Digests would compare exactly the same entries, but need a new format, and a follower that keeps up applies the same second's entries anyway.
+
+The old objection was right. `LogBenchmark`, with one core for each node, in ns a byte:
+
+| | Leader | Followers |
+|---|--:|--:|
+| 100,000 posts a second, on time, three samples | 2.1; 4.5; 2.3 | 2.0 to 3.9 |
+| 400,000 to 600,000 offered, in an overload, on busier hosts | 8.4 to 17 | 6.6 to 9.4 |
+
+So in an overload a leader can seem twice as slow for leading alone, and the lead would circle. A node that has given way therefore reports no better than its time as leader, for five minutes. In two runs of 30 s of overload the lead then came to rest.
+I first chose one minute, which would have allowed three hand-overs a minute for as long as an overload lasts.
+
+**A hand-over is dear on starved cores.** It paused writes for 0.6 to 1.4 s here, since the heir has never run a leader's code. My first form acted after 1 s of lateness and one comparison, and moved the lead with no fault but the host's.
+One pause of the collector stays in the sums for nearly 2 s, so the follower must now be quicker throughout 2 s.
+
+**What the times do not show.** A slow link, or Raft's starved threads, leave the loop's time as it was. So may a busy rival on the same core, since the scheduler favours a thread that mostly sleeps: with the step `hinder`, the leader took 9 ns beside followers that took 10 to 23.
+For those, a leader that was on time and has then been late for 10 s lets a follower try that is not much slower. An heir that is never on time does not pass the lead on for that, so it happens once.
+
+A leader with half its cores that still answers on time stays. A hand-over would cost more than it does.
