@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,7 +22,7 @@ import org.nearwatch.core.io.DiskFile;
  * journal/mass-wakes.md.
  */
 final class CacheKeeper {
-  private static final long PAUSE_SECONDS = 30;
+  private static final long PAUSE_SECONDS = 10;
 
   /** So much of the memory is left free. */
   private static final int FREE_PART = 16;
@@ -85,6 +86,8 @@ final class CacheKeeper {
         MemorySegment piece = stretch.asSlice(at, Math.min(DiskFile.HUGE_PAGE_BYTES, length - at));
         if (piece.isLoaded() || hasFreeMemory.getAsBoolean()) {
           Madvise.populate(piece);
+          // Not every kernel counts that as a use of a huge page, but all count a read.
+          var _ = file.read(ByteBuffer.allocate(1), from + at);
         }
       }
     }
