@@ -34,6 +34,8 @@ public final class FolderDisk implements Disk, Closeable {
   /** The JDK copies through a direct buffer as large as each call, and keeps it for the thread. */
   private static final int SLICE_BYTES = DiskFile.HUGE_PAGE_BYTES;
 
+  private static final int LOAD_BYTES = 256 << 10;
+
   static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
 
   private final Path folder;
@@ -243,6 +245,18 @@ public final class FolderDisk implements Disk, Closeable {
     public void keepCached() {
       if (IS_LINUX && readsThroughMap) {
         CacheKeeper.ofProcess().add(channel);
+      }
+    }
+
+    @Override
+    public void load(long offset, long length) {
+      byte[] piece = new byte[(int) Math.min(length, LOAD_BYTES)];
+      try {
+        for (long done = 0; done < length; done += piece.length) {
+          read(offset + done, piece, 0, (int) Math.min(piece.length, length - done));
+        }
+      } catch (IOException _) {
+        // The read that needs those bytes will say so.
       }
     }
 

@@ -63,6 +63,12 @@ public interface DiskFile extends Closeable {
    */
   default void keepCached() {}
 
+  /**
+   * Blocks. Brings a long range into memory in order, for {@link #readChecked reads} that would
+   * each wait for a page. It leaves any error to those.
+   */
+  default void load(long offset, long length) {}
+
   /** Blocks. Prepares a file that no longer changes for {@link #readIfCached}. */
   default void keepAtHand() throws IOException {}
 

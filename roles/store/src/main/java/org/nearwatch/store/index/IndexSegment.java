@@ -107,6 +107,8 @@ final class IndexSegment extends Run {
     in = cursor();
     long end = file.length() - Integer.BYTES;
     int length = in.at(end).readInt();
+    long lineFrom = ((end - length) >> SegmentFile.BLOCK_BITS) * SegmentFile.STRIDE;
+    handle.load(lineFrom, file.diskBytes() - lineFrom);
     WireReader footer = new WireReader(in.at(end - length).readBytes(length));
     var _ = FORMAT.expectSince(FORMAT.oldest(), footer);
     writtenAtMillis = footer.i64();
