@@ -20,6 +20,8 @@ final class FillDebtors {
   /** A subscribe that no matcher has named by then has been filled, or is nobody's burden. */
   private static final long UNNAMED_MILLIS = 1500;
 
+  private static final long PROMPT_MILLIS = 250;
+
   private record Span(long last, Account writer, long storedAtMillis) {}
 
   private final NavigableMap<Long, Span> byFirst = new TreeMap<>();
@@ -30,6 +32,10 @@ final class FillDebtors {
   private long filledThroughMillis;
 
   private boolean areAny;
+  private double longestWaitMillis;
+
+  /** Since when no result has waited for long, or the end of time. */
+  private long quietSinceMillis = Long.MAX_VALUE;
 
   static boolean needsFill(Write write) {
     byte[] record = write.subject();
@@ -58,6 +64,14 @@ final class FillDebtors {
             .toArray();
     areAny = arrears.length > 0 && arrears[arrears.length - 1] > 0;
     filledThroughMillis = filledThrough(roster, arrears, nowMillis);
+    longestWaitMillis =
+        roster.sightings().values().stream()
+            .filter(Roster.Sighting::up)
+            .mapToDouble(each -> each.status().get(Signal.SHORT_WAIT_MILLIS))
+            .max()
+            .orElse(0);
+    quietSinceMillis =
+        longestWaitMillis < PROMPT_MILLIS ? Math.min(nowMillis, quietSinceMillis) : Long.MAX_VALUE;
     samples.clear();
     for (long position : arrears) {
       Map.Entry<Long, Span> entry = byFirst.floorEntry(position);
@@ -95,9 +109,14 @@ final class FillDebtors {
         .orElse(unnamed);
   }
 
-  /** Whether the matchers name any subscribes, here or elsewhere. */
-  boolean areAny() {
-    return areAny;
+  /** Whether the reports show how far the fills have come. An old result that is stuck hides it. */
+  boolean showProgress() {
+    return areAny || longestWaitMillis < FairShare.PATIENCE_MILLIS;
+  }
+
+  /** Whether the backlog has gone, and what was let in then has been filled at once too. */
+  boolean keepUp() {
+    return filledThroughMillis - PROMPT_MILLIS >= quietSinceMillis;
   }
 
   boolean has(Account writer) {

@@ -36,6 +36,9 @@ final class SubscribePace {
   /** How long a subscribe counts as young. */
   private static final double YOUNG_MILLIS = 500;
 
+  /** How long a fill may take, which leaves its result the rest of the promised time. */
+  private static final double FILL_MILLIS = 1600;
+
   /** One batch now and then is never held. */
   private static final int OCCASIONAL_FILLS = 1000;
 
@@ -56,7 +59,7 @@ final class SubscribePace {
     long usedAtMillis;
 
     Windows(long nowMillis) {
-      unfilled = new PacedWindow(FRESH_MILLIS, nowMillis);
+      unfilled = new PacedWindow(FILL_MILLIS, nowMillis);
     }
   }
 
@@ -134,8 +137,10 @@ final class SubscribePace {
         (entrance, windows) -> {
           windows.young *= kept;
           windows.unfilled.review(debtors.lagMillis(nowMillis), nowMillis);
-          if (debtors.has(entrance.writer())
-              || (debtors.areAny()
+          if (debtors.keepUp()) {
+            windows.owesFillsUntilMillis = Long.MIN_VALUE;
+          } else if (debtors.has(entrance.writer())
+              || (debtors.showProgress()
                   && owesFills(windows)
                   && held.stream().anyMatch(each -> each.writer().equals(entrance.writer())))) {
             windows.owesFillsUntilMillis = nowMillis + FRESH_MILLIS;
