@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -49,9 +48,8 @@ public final class FeedWriter {
   private static final long MAX_QUEUED_BYTES = 32 << 20;
 
   /**
-   * A request that has waited so long for its turn at the leader is not sent, and from half of this
-   * on new ones are refused. Otherwise an overloaded log would spend all its time on requests that
-   * are given up just before their answer.
+   * A request that has waited so long for its turn at the leader is not sent. Otherwise an
+   * overloaded log would spend all its time on requests that are given up just before their answer.
    */
   private static final long MOST_WAIT_MILLIS = GIVE_UP_MILLIS / 2;
 
@@ -73,7 +71,7 @@ public final class FeedWriter {
   private final Priority priority;
   private final List<LogLine> lines = new ArrayList<>();
   private final Loop.Timer sweeper;
-  private final SequencedMap<Long, Request> unsent = new LinkedHashMap<>();
+  private final Map<Long, Request> unsent = new LinkedHashMap<>();
   private final Map<Long, Request> sent = new LinkedHashMap<>();
   private final StallDetector arrivals = new StallDetector();
   private final Pauses pauses;
@@ -87,6 +85,7 @@ public final class FeedWriter {
   private Loop.Timer barrierTimer = () -> {};
   private @Nullable Link leader;
   private long leaderTerm;
+  private long followedAtMillis;
   private long leaderHeardAtMillis;
   private boolean leaderBusy;
 
@@ -141,9 +140,9 @@ public final class FeedWriter {
   }
 
   /**
-   * The same, for a caller that has just asked {@link #isFull}. It does not ask again, since the
-   * answer changes with the clock. Given a {@code refusal} it stores no subscribe: a retry of a
-   * stored one is still a duplicate, and any other is {@link Status#REFUSED} for that reason.
+   * The same, for a caller that has just asked {@link #isFull}. Given a {@code refusal} it stores
+   * no subscribe: a retry of a stored one is still a duplicate, and any other is {@link
+   * Status#REFUSED} for that reason.
    */
   public void appendAdmitted(
       List<Write> writes, @Nullable String refusal, Consumer<List<Outcome>> done) {
@@ -237,19 +236,17 @@ public final class FeedWriter {
     return Batch.bytesOf(writes);
   }
 
-  /** Whether {@link #append} would refuse. */
+  /** Whether {@link #append} would refuse, for want of memory. */
   public boolean isFull() {
-    return queuedBytes >= MAX_QUEUED_BYTES
-        || (!unsent.isEmpty()
-            && isCrowdedOut(unsent.firstEntry().getValue(), MOST_WAIT_MILLIS / 2));
+    return queuedBytes >= MAX_QUEUED_BYTES;
   }
 
-  /** Without a leader nothing competes, and a request may as well wait for one to the end. */
-  private boolean isCrowdedOut(Request request, long waitMillis) {
+  /** The wait for a leader does not count, since a new one has yet to learn its writers' needs. */
+  private boolean isCrowdedOut(Request request) {
+    long sinceMillis = Math.max(followedAtMillis, request.deadlineMillis - GIVE_UP_MILLIS);
     return leader != null
-        && (leaderBusy || sentBytes >= grant)
         && unsent.containsKey(request.id)
-        && loop.nowMillis() >= request.deadlineMillis - GIVE_UP_MILLIS + waitMillis;
+        && loop.nowMillis() >= sinceMillis + MOST_WAIT_MILLIS;
   }
 
   /**
@@ -379,6 +376,7 @@ public final class FeedWriter {
   private void follow(@Nullable Link link, long term) {
     leader = link;
     leaderTerm = term;
+    followedAtMillis = loop.nowMillis();
     leaderHeardAtMillis = loop.nowMillis();
     leaderBusy = false;
     if (link != null) {
@@ -423,9 +421,7 @@ public final class FeedWriter {
     all.addAll(unsent.values());
     boolean hasGivenUp = false;
     for (Request request : all) {
-      if ((now >= request.deadlineMillis
-              || isCrowdedOut(request, MOST_WAIT_MILLIS)
-              || mayBeAbandoned(request))
+      if ((now >= request.deadlineMillis || isCrowdedOut(request) || mayBeAbandoned(request))
           && take(request.id) != null) {
         fail(request.batch, Status.UNKNOWN);
         hasGivenUp = true;

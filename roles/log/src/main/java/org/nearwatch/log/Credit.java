@@ -8,14 +8,20 @@ import org.nearwatch.feed.WriteProtocol;
  * log has room, answers come sooner than that time, and both grow. See journal/log-credit.md.
  */
 final class Credit {
-  /** What the proposals may hold beyond two bare commits. It rides out a collection. */
-  private static final double SLACK_MILLIS = 100;
+  /** What the proposals may hold beyond two bare commits. Commits on a busy host vary so much. */
+  private static final long SLACK_MILLIS = 200;
 
-  /** With no more than this proposed, a commit counts as bare. */
+  /**
+   * Slow answers may come of the queue or of slow commits, which need opposite cures. After so many
+   * spans of them, the proposals drain once, to time a bare commit.
+   */
+  private static final int DOUBTFUL_SPANS = 4;
+
+  /** With less than this ahead of it, a commit counts as bare. */
   private static final long LEAST_PROPOSED_BYTES = 256 << 10;
 
-  /** One part is proposed, and two are on their way or wait, so the leader has a choice. */
-  private static final int WRITERS_PARTS = 3;
+  /** One part is proposed, and one is on its way or waits, so the leader has a choice. */
+  private static final int WRITERS_PARTS = 2;
 
   /** A grant is a multiple of this, so that few answers change it. */
   private static final long STEP_BYTES = 64 << 10;
@@ -26,7 +32,7 @@ final class Credit {
     private long atMillis = Long.MIN_VALUE / 2;
 
     void answered(int more, long nowMillis) {
-      bytes = bytes * StrictMath.exp((atMillis - nowMillis) / spanMillis()) + more;
+      bytes = bytes * StrictMath.exp((double) (atMillis - nowMillis) / spanMillis()) + more;
       atMillis = nowMillis;
     }
 
@@ -41,27 +47,52 @@ final class Credit {
 
   private final Account all = new Account();
   private long bareCommitMillis;
-  private long lastTrialMillis;
-  private long triedUntilMillis = Long.MIN_VALUE;
+  private long timedAtMillis = Long.MIN_VALUE;
 
-  /** {@code proposedBytes} were unanswered once this entry had been proposed. */
-  void answered(int entryBytes, long proposedBytes, long tookMillis, long nowMillis) {
-    // It takes two slow commits that do not overlap, so one stall lengthens no queue.
-    if (proposedBytes <= LEAST_PROPOSED_BYTES && nowMillis - tookMillis >= triedUntilMillis) {
-      bareCommitMillis = lastTrialMillis;
-      lastTrialMillis = tookMillis;
-      triedUntilMillis = nowMillis;
+  /** When a commit was last bare, or took under half a span. */
+  private long clearAtMillis;
+
+  private boolean isDraining;
+
+  /** A new leader has a backlog, and no past to go by. */
+  void begin(long nowMillis) {
+    all.bytes = LogHeap.PROPOSED_BYTES / 4.0;
+    all.atMillis = nowMillis;
+    clearAtMillis = nowMillis;
+    isDraining = false;
+  }
+
+  /** Notes a proposal, and says whether its commit will be bare. */
+  boolean proposed(long bytesAhead, long nowMillis) {
+    boolean isBare = bytesAhead < LEAST_PROPOSED_BYTES;
+    if (isBare) {
+      isDraining = false;
+      clearAtMillis = nowMillis;
     }
-    bareCommitMillis = Math.min(bareCommitMillis, tookMillis);
+    return isBare;
+  }
+
+  void answered(int entryBytes, boolean wasBare, long tookMillis, long nowMillis) {
+    // Only commits that do not overlap count, each for a step, so one stall adds little.
+    if (wasBare && nowMillis - tookMillis >= timedAtMillis) {
+      bareCommitMillis = Math.min(tookMillis, spanMillis());
+      timedAtMillis = nowMillis;
+    }
+    if (tookMillis < spanMillis() / 2) {
+      clearAtMillis = nowMillis;
+    }
+    isDraining = nowMillis - clearAtMillis > DOUBTFUL_SPANS * spanMillis();
     all.answered(entryBytes, nowMillis);
   }
 
   /** Nothing is proposed while so much is unanswered. */
   long proposableBytes() {
-    return Math.clamp((long) all.bytes, LEAST_PROPOSED_BYTES, LogHeap.PROPOSED_BYTES);
+    return isDraining
+        ? LEAST_PROPOSED_BYTES
+        : Math.clamp((long) all.bytes, LEAST_PROPOSED_BYTES, LogHeap.PROPOSED_BYTES);
   }
 
-  private double spanMillis() {
+  private long spanMillis() {
     return SLACK_MILLIS + 2 * bareCommitMillis;
   }
 }

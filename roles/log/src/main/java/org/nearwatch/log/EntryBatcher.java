@@ -65,7 +65,7 @@ final class EntryBatcher {
    * would be answered at once and followed by its like, and sending, syncing and applying would
    * take turns.
    */
-  private static final int CROWDED_ENTRIES = 6;
+  private static final int CROWDED_ENTRIES = 10;
 
   /** About the heap of a request's objects, so that barriers count too. */
   private static final int REQUEST_OVERHEAD_BYTES = 128;
@@ -95,7 +95,7 @@ final class EntryBatcher {
       long atMillis,
       List<Request> requests,
       int bytes,
-      long bytesUnderWay,
+      boolean isBare,
       @Nullable NodeStatus suspicion) {}
 
   private final EntryClock clock;
@@ -170,6 +170,7 @@ final class EntryBatcher {
     proposedBytes = 0;
     if (term != consensus.leadingTerm()) {
       waitMillis = 0;
+      credit.begin(loop.nowMillis());
       shortfall.clear();
       run = nextId;
     }
@@ -214,7 +215,7 @@ final class EntryBatcher {
     proposedBytes -= oldest.bytes();
     long now = loop.nowMillis();
     length.committed(now - oldest.atMillis());
-    credit.answered(oldest.bytes(), oldest.bytesUnderWay(), now - oldest.atMillis(), now);
+    credit.answered(oldest.bytes(), oldest.isBare(), now - oldest.atMillis(), now);
     waitMillis = loop.nowMillis() - oldest.sinceMillis();
     Map<Writer, WireWriter> answers = new LinkedHashMap<>();
     for (Request request : oldest.requests()) {
@@ -337,10 +338,10 @@ final class EntryBatcher {
       entry.raw(request.head(), 0, request.head().length);
       entry.raw(request.data(), request.from(), request.to() - request.from());
     }
+    boolean isBare = credit.proposed(proposedBytes, proposedAtMillis);
     proposedBytes += bytes;
     proposed.addLast(
-        new Proposal(
-            nextId++, sinceMillis, proposedAtMillis, requests, bytes, proposedBytes, suspicion));
+        new Proposal(nextId++, sinceMillis, proposedAtMillis, requests, bytes, isBare, suspicion));
     length.proposed(bytes, proposedAtMillis);
     consensus.propose(entry.toBytes());
   }

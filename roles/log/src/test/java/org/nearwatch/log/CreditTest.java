@@ -7,11 +7,14 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.feed.FeedWriter;
+import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Priority;
 import org.nearwatch.feed.Write;
 import org.nearwatch.testkit.SimWorld;
@@ -41,10 +44,10 @@ class CreditTest {
     assertThat(sources.stream().mapToDouble(Source::rate).sum()).isGreaterThan(0.9 * capacity);
     assertThat(fills.rate()).isGreaterThan(0.09 * capacity);
     assertThat(modest.rate()).isGreaterThan(0.09 * capacity);
-    assertThat(fills.longestMillis).isLessThan(300 + 2 * commitMillis);
+    assertThat(fills.longestMillis).isLessThan(450 + 2 * commitMillis);
     for (Source source : sources) {
-      assertThat(source.longestMillis).isLessThan(800 + 6 * commitMillis);
-      assertThat(source.longestBarrierMillis).isLessThan(300 + 2 * commitMillis);
+      assertThat(source.longestMillis).isLessThan(1200 + 2 * commitMillis);
+      assertThat(source.longestBarrierMillis).isLessThan(450 + 2 * commitMillis);
     }
   }
 
@@ -60,17 +63,18 @@ class CreditTest {
     assertThat(sweeps).allSatisfy(each -> assertThat(each.rate()).isBetween(2.7e6, 3.3e6));
   }
 
-  @Test
-  void commitsThatBecomeSlowUnderLoadAreNotTakenForOverload() {
-    log.consensus().limit(12e6, 10);
-    Source only = new Source(Priority.NEW, 3e6);
+  @ParameterizedTest
+  @ValueSource(longs = {250, 300, 400})
+  void commitsThatBecomeSlowUnderLoadAreNotTakenForOverload(long commitMillis) {
+    log.consensus().limit(20e6, 10);
+    Source only = new Source(Priority.NEW, 8e6);
     start();
-    log.consensus().limit(12e6, 500);
+    log.consensus().limit(20e6, commitMillis);
     world.runFor(3000);
 
     measureAgain();
 
-    assertThat(only.rate()).isGreaterThan(0.9 * 3e6);
+    assertThat(only.rate()).isGreaterThan(0.9 * 8e6);
   }
 
   @Test
@@ -82,11 +86,35 @@ class CreditTest {
     world.runFor(50);
     log.consensus().limit(4e6, 10);
     new Source(Priority.NEW, 7e6).start();
-    world.runFor(2500);
+    world.runFor(5000);
 
     measureAgain();
 
-    assertThat(only.longestBarrierMillis).isLessThan(320);
+    assertThat(only.longestBarrierMillis).isLessThan(470);
+  }
+
+  @Test
+  void aBacklogThatWaitedForALeaderIsStoredWhole() {
+    log.consensus().limit(12e6, 30);
+    NodeSpec leader = log.awaitReady();
+    List<NodeSpec> away = log.specs().stream().filter(each -> !each.equals(leader)).toList();
+    FeedWriter writer = log.writer();
+    away.forEach(each -> world.node(each.address()).kill());
+    world.await("no leader", 5000, () -> log.leaders().isEmpty() && !writer.hasLeader());
+    List<Outcome> outcomes = new ArrayList<>();
+    for (int i = 0; i < 300; i++) {
+      writer.appendAdmitted(List.of(post()), null, outcomes::addAll);
+    }
+
+    world.runFor(2100);
+    away.forEach(log::start);
+
+    world.await("the answers", 5000, () -> outcomes.size() == 300);
+    assertThat(outcomes).allMatch(Outcome::isInFeed);
+  }
+
+  private static Write post() {
+    return new Write(Records.post(1, 2, new byte[] {'a'}, new byte[POST_BYTES]), null);
   }
 
   private void start() {
@@ -141,11 +169,10 @@ class CreditTest {
     }
 
     private void write() {
-      var post = new Write(Records.post(1, 2, new byte[] {'a'}, new byte[POST_BYTES]), null);
       long began = world.nowMillis();
       for (; dueBytes >= POST_BYTES && writer.credit() > 0; dueBytes -= POST_BYTES) {
         writer.appendAdmitted(
-            List.of(post),
+            List.of(post()),
             null,
             outcomes -> {
               assertThat(outcomes.getFirst().isInFeed()).isTrue();
