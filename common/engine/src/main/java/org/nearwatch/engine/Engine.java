@@ -345,6 +345,13 @@ public final class Engine {
     }
   }
 
+  /**
+   * Takes note of a subscription that expired before it could be adopted. Give the oldest first.
+   */
+  public void adoptExpired(long subscription) {
+    ended.expired(subscription);
+  }
+
   private boolean unsubscribe(RecordBatch batch, int pick) {
     SubscriptionKey named = Records.key(batch.array(pick), batch.offset(pick), 0);
     int record = store.subscriptions.find(named.position());

@@ -278,6 +278,12 @@ public final class StoreClient {
     asker.ask(shard, leastPosition, ask, Pins::read, reply);
   }
 
+  /** A shard's latest expiries of subscriptions, oldest first. */
+  public void expired(int shard, long leastPosition, Reply<List<ExpiredSearch>> reply) {
+    WireWriter ask = new WireWriter().u8(Call.EXPIRED.ordinal());
+    asker.ask(shard, leastPosition, ask, in -> in.list(ExpiredSearch::read), reply);
+  }
+
   /** Answers with a position once every shard has a copy that has reached it. */
   public void reach(long position, Reply<Long> reply) {
     Parts<Long> parts = new Parts<>(() -> position, position, reply);

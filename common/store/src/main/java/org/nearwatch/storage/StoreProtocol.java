@@ -80,7 +80,9 @@ public final class StoreProtocol {
      * Since {@link #JOINT_LEVEL}: a list of further shards, and then a {@link #NEAREST} or a {@link
      * #PAST} that is not at any cost. Its answer is for all of them, at their least position.
      */
-    JOINT
+    JOINT,
+    /** Since {@link ExpiredSearch#LEVEL}: nothing; a list of the latest {@link ExpiredSearch}. */
+    EXPIRED
   }
 
   static WireWriter askForNothing() {

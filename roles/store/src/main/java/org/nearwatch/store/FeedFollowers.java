@@ -17,7 +17,6 @@ import org.nearwatch.core.cluster.TimeSheet;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Losses;
-import org.nearwatch.core.record.BlindExpiry;
 import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
@@ -184,9 +183,8 @@ final class FeedFollowers {
       case UNSUBSCRIBE ->
           changes.change(
               Sharding.ofSubscribe(Records.target(data, at), count),
-              BlindExpiry.is(data, at, length)
-                  ? contents -> contents.removeSubscribe(Records.target(data, at), position)
-                  : contents -> contents.unsubscribe(Records.key(data, at, position), position));
+              contents ->
+                  contents.unsubscribe(Arrays.copyOfRange(data, at, at + length), position));
       case REVISE ->
           changes.change(
               Sharding.ofSubscribe(Records.target(data, at), count),

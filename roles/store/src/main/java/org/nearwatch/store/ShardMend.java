@@ -406,7 +406,8 @@ final class ShardMend {
             List.copyOf(parts),
             0,
             blanks,
-            from.image().formerSearches());
+            from.image().formerSearches(),
+            from.image().expired());
     chore(
         () -> open(image),
         contents -> {

@@ -30,6 +30,7 @@ import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.Runs;
 import org.nearwatch.storage.BodyOrder;
+import org.nearwatch.storage.ExpiredSearch;
 import org.nearwatch.storage.Listing;
 import org.nearwatch.storage.Lookup;
 import org.nearwatch.storage.PastQuestion;
@@ -464,6 +465,8 @@ final class StoreServer implements LinkHandler {
       case SOME_BODIES -> someBodies(BodyOrder.read(in));
       case SWEPT -> swept(in.i64());
       case LIST -> list(in);
+      case EXPIRED ->
+          new Page((contents, out) -> out.list(contents.expired(), ExpiredSearch::write));
       case PINS -> pins(Extent.read(in), Pins.Cursor.read(in));
     };
   }

@@ -38,6 +38,8 @@ final class CheckedStream implements EventSink {
   private int matchesSent;
   private @Nullable Edition edition;
 
+  private final List<Ending> endings = new ArrayList<>();
+
   /** Since its last progress. The next may then have waited for the reader, as in a socket. */
   private boolean hasStalled;
 
@@ -52,6 +54,10 @@ final class CheckedStream implements EventSink {
     shownAt = new long[watched.size()];
     ended = new boolean[watched.size()];
     position = owed;
+  }
+
+  List<Ending> endings() {
+    return endings;
   }
 
   long position() {
@@ -195,6 +201,7 @@ final class CheckedStream implements EventSink {
       feed.checkGone(subscription, at);
     }
     ended[index] = true;
+    endings.add(reason);
   }
 
   @Override

@@ -27,6 +27,8 @@ import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Roll;
+import org.nearwatch.core.record.SubscribeFacts;
+import org.nearwatch.delivery.EventSink.Ending;
 import org.nearwatch.delivery.ReadOutcome;
 import org.nearwatch.delivery.Watching;
 import org.nearwatch.delivery.client.WatchStream;
@@ -181,6 +183,40 @@ class RebuildsTest {
     assertThat(held("candidates_total")).isZero();
     assertThat(bazaar.result(nearest)).containsExactly(near);
     assertThat(bazaar.result(meanwhile)).containsExactly(near);
+  }
+
+  /** The first is in the store's checkpoints, and the second expires while no matcher has it. */
+  @Test
+  void aStreamIsToldWhichSearchesExpiredBeforeTheirGroupWasBack() {
+    begin();
+    Subscription early = expiringIn(1000);
+    Subscription late = expiringIn(30_000);
+    Subscription leaver = expiringIn(30_000);
+    unsubscribe(leaver);
+    bazaar.world.runFor(5000);
+    bazaar.awaitTrimmed(bazaar.feed.end());
+    kill(cluster.all(Role.STORE));
+    bazaar.heal();
+    rebuildWithoutTheStore();
+    bazaar.await("the expiry", () -> !bazaar.feed.standing().contains(late));
+    bazaar.heal();
+
+    List<Ending> endings = new ArrayList<>();
+    for (Subscription each : List.of(early, late, leaver)) {
+      var sink = new CheckedStream(bazaar.feed, new Trace(bazaar.world), List.of(each), false, 0);
+      var request = new Watching(List.of(each.key), bazaar.feed.end(), 0, /* delta= */ false, 50);
+      cluster.watch(bazaar.gateway, request, sink, _ -> {});
+      bazaar.await("the end", () -> !sink.endings().isEmpty());
+      endings.addAll(sink.endings());
+    }
+
+    assertThat(endings).containsExactly(Ending.EXPIRED, Ending.EXPIRED, Ending.UNSUBSCRIBED);
+  }
+
+  private Subscription expiringIn(long millis) {
+    byte[] record =
+        SubscribeFacts.expiring(search(0, true).record(), bazaar.world.wallMillis() + millis);
+    return bazaar.feed.subscription(bazaar.write(new Write(record, null)));
   }
 
   /** The older release cannot read a sleep of all. */

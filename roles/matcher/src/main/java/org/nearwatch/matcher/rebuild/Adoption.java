@@ -1,7 +1,10 @@
 package org.nearwatch.matcher.rebuild;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.LongStream;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Extent;
@@ -11,6 +14,7 @@ import org.nearwatch.core.record.Phrases;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.storage.ExpiredSearch;
 import org.nearwatch.storage.Pins;
 import org.nearwatch.storage.StoreClient;
 import org.nearwatch.storage.Stored;
@@ -39,6 +43,7 @@ final class Adoption {
   private final ObjLongConsumer<RecordBatch> engine;
   private final Runnable progressed;
   private final List<Extent> extents;
+  private final List<ExpiredSearch> expired = new ArrayList<>();
   private int shardsLeft;
   private long exactAt;
   private boolean closed;
@@ -85,6 +90,13 @@ final class Adoption {
     return exactAt;
   }
 
+  /** Those that may have been the group's, and that it has left out for having expired. */
+  LongStream expired() {
+    return expired.stream()
+        .sorted(Comparator.comparingLong(ExpiredSearch::at))
+        .mapToLong(ExpiredSearch::subscription);
+  }
+
   void follow(Plan latest) {
     store.onPlan(latest);
   }
@@ -105,6 +117,36 @@ final class Adoption {
     }
     engine.accept(batch, start);
     host.storeBodies(batch);
+  }
+
+  /** They are asked for after a shard's pages, and so include all that those have left out. */
+  private final class Expiries implements StoreClient.Reply<List<ExpiredSearch>> {
+    private final int shard;
+
+    Expiries(int shard) {
+      this.shard = shard;
+    }
+
+    void ask() {
+      if (!closed) {
+        store.expired(shard, exactAt, this);
+      }
+    }
+
+    /** The plan does not say which of the retired groups this one descends from. */
+    @Override
+    public void onAnswer(List<ExpiredSearch> latest, long position) {
+      latest.stream()
+          .filter(each -> each.group() == group.id() || !plan.groups().containsKey(each.group()))
+          .forEach(expired::add);
+      shardsLeft--;
+      progressed.run();
+    }
+
+    @Override
+    public void onUnavailable(int silent) {
+      ask();
+    }
   }
 
   /** Goes through the extents in one shard, and never gives up. */
@@ -134,10 +176,12 @@ final class Adoption {
       exactAt = Math.max(exactAt, position);
       Pins.Cursor next = page.next();
       cursor = next == null ? Pins.Cursor.START : next;
-      if (next == null && ++extent == extents.size()) {
-        shardsLeft--;
-      } else {
+      if (next != null || ++extent < extents.size()) {
         ask();
+      } else if (plan.level() >= ExpiredSearch.LEVEL) {
+        new Expiries(shard).ask();
+      } else {
+        shardsLeft--;
       }
       progressed.run();
     }

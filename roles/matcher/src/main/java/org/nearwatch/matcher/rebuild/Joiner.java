@@ -219,6 +219,7 @@ final class Joiner implements FeedReader.Listener {
     if (isAllAsleep && isExact(one)) {
       making = null;
       one.adoption.close();
+      one.adoption.expired().forEach(one.engine::adoptExpired);
       listener.onRebuilt(one.group, one.engine, position);
       beginNext();
     } else {

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,6 +30,7 @@ import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Terms;
 import org.nearwatch.core.wire.FormatLevel;
+import org.nearwatch.storage.ExpiredSearch;
 import org.nearwatch.storage.Pins;
 import org.nearwatch.storage.Stored;
 
@@ -50,6 +52,9 @@ public final class Contents {
 
   private static final int LIVE_FOR_A_REMOVED = 32;
 
+  /** Twice what a group remembers, since they are of all groups. They take about a megabyte. */
+  private static final int MOST_EXPIRED = 32_768;
+
   private final int shard;
 
   /** Oldest first: segments, then tails that are being written, and last the tail that grows. */
@@ -60,6 +65,7 @@ public final class Contents {
   private final LongSortedSet superseded;
   private final FormerSearches formerSearches;
   private final RecentRemoves removes = new RecentRemoves();
+  private final ArrayDeque<ExpiredSearch> expired;
   private Tail.Buffers spare = new Tail.Buffers();
   private Tail tail = newTail();
   private long posts;
@@ -78,6 +84,7 @@ public final class Contents {
     subscribes = image.subscribes();
     digest = image.digest();
     blanks = image.blanks();
+    expired = new ArrayDeque<>(image.expired());
     superseded = new LongAVLTreeSet(image.superseded());
     formerSearches = new FormerSearches(runs, image.formerSearches());
     runs.add(tail);
@@ -355,6 +362,29 @@ public final class Contents {
     }
     blanks = blanks.without(position);
     return isKnown;
+  }
+
+  /** Applies the unsubscribe at a position, which may be an expiry. */
+  public void unsubscribe(byte[] record, long at) throws IOException {
+    long subscription = Records.target(record, 0);
+    long before = subscribes;
+    boolean isBlind = BlindExpiry.is(record, 0, record.length);
+    if (isBlind) {
+      removeSubscribe(subscription, at);
+    } else {
+      unsubscribe(Records.key(record, 0, at), at);
+    }
+    if (subscribes < before && Records.isExpiry(record, 0, record.length)) {
+      expired.add(new ExpiredSearch(subscription, at, isBlind ? 0 : Records.group(record, 0)));
+      if (expired.size() > MOST_EXPIRED) {
+        expired.removeFirst();
+      }
+    }
+  }
+
+  /** The last subscriptions that expired, oldest first, for the streams of a rebuilt group. */
+  public List<ExpiredSearch> expired() {
+    return List.copyOf(expired);
   }
 
   /** Removes the subscribe that the unsubscribe at a position names. */
@@ -775,6 +805,7 @@ public final class Contents {
     private final long digestThen = digest;
     private final Blanks blanksThen = blanks;
     private final FormerSearches.Saved formerThen = formerSearches.save();
+    private final List<ExpiredSearch> expiredThen = expired();
     private final long[] supersededThen = superseded.toLongArray();
     private final Rewrite segments = rewriteOf(List.copyOf(segments(runs)));
     private final Rewrite tails;
@@ -804,7 +835,8 @@ public final class Contents {
           List.copyOf(parts),
           digestThen,
           blanksThen,
-          formerThen);
+          formerThen,
+          expiredThen);
     }
   }
 

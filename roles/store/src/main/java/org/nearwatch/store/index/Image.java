@@ -6,6 +6,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.storage.ExpiredSearch;
 
 /**
  * Contents as a checkpoint has them.
@@ -17,6 +18,7 @@ import org.nearwatch.core.wire.WireWriter;
  * @param blanks an image that has some is never sent, so only a checkpoint's file has them, after
  *     the grafts
  * @param formerSearches they follow the blanks, wherever all of a checkpoint is written
+ * @param expired they follow the former searches, which are kept from the first expiry on
  */
 public record Image(
     long posts,
@@ -25,11 +27,20 @@ public record Image(
     List<Part> parts,
     long digest,
     Blanks blanks,
-    FormerSearches.Saved formerSearches) {
+    FormerSearches.Saved formerSearches,
+    List<ExpiredSearch> expired) {
   public static final Image EMPTY = new Image(0, 0, new long[0], List.of(), 0);
 
   public Image(long posts, long subscribes, long[] superseded, List<Part> parts, long digest) {
-    this(posts, subscribes, superseded, parts, digest, Blanks.NONE, FormerSearches.Saved.NONE);
+    this(
+        posts,
+        subscribes,
+        superseded,
+        parts,
+        digest,
+        Blanks.NONE,
+        FormerSearches.Saved.NONE,
+        List.of());
   }
 
   /**
@@ -69,15 +80,20 @@ public record Image(
         parts.stream().map(change).toList(),
         digest,
         blanks,
-        formerSearches);
+        formerSearches,
+        expired);
   }
 
   public Image with(Blanks others) {
-    return new Image(posts, subscribes, superseded, parts, digest, others, formerSearches);
+    return new Image(posts, subscribes, superseded, parts, digest, others, formerSearches, expired);
   }
 
   public Image with(FormerSearches.Saved others) {
-    return new Image(posts, subscribes, superseded, parts, digest, blanks, others);
+    return new Image(posts, subscribes, superseded, parts, digest, blanks, others, expired);
+  }
+
+  private Image withExpired(List<ExpiredSearch> others) {
+    return new Image(posts, subscribes, superseded, parts, digest, blanks, formerSearches, others);
   }
 
   /** Writes what may follow it, where nothing else does. */
@@ -87,6 +103,7 @@ public record Image(
     }
     if (formerSearches.isAny()) {
       formerSearches.write(out);
+      out.list(expired, ExpiredSearch::write);
     }
   }
 
@@ -96,7 +113,9 @@ public record Image(
 
   public Image withRest(WireReader in) {
     Image image = in.hasMore() ? with(Blanks.read(in)) : this;
-    return in.hasMore() ? image.with(FormerSearches.Saved.read(in)) : image;
+    return in.hasMore()
+        ? image.with(FormerSearches.Saved.read(in)).withExpired(in.list(ExpiredSearch::read))
+        : image;
   }
 
   public void write(WireWriter out) {
