@@ -8,15 +8,26 @@ import java.util.function.LongSupplier;
  * <p>At each refusal Ratis forgets them, and sends again from where the follower then was. The
  * follower refuses a repeat of what it has committed, so each repeat brings more of them, and they
  * fill the leader's link for good. So after a refusal, requests go one at a time until one is
- * taken. Any thread may call. See journal/bug-returning-log-node.md.
+ * taken.
+ *
+ * <p>They also do to a follower that is far behind, since new entries share the link and the
+ * network's thread with them. But it must gain, so they go sooner if that would be under twice the
+ * pace of the log. Any thread may call. See journal/bug-returning-log-node.md.
  */
 final class Flight {
   /** As long as Ratis waits for an answer. */
   static final long PATIENCE_MILLIS = 3000;
 
+  /** A third of a second of full ticks. */
+  static final long FAR_BEHIND = 16;
+
   private final LongSupplier nowMillis;
   private long lastCall;
   private long sentAtMillis;
+
+  /** The commit at which the next request is due, answer or none. */
+  private long dueIndex;
+
   private boolean awaited;
   private boolean probing;
 
@@ -24,7 +35,8 @@ final class Flight {
     this.nowMillis = nowMillis;
   }
 
-  synchronized void sent(long call) {
+  synchronized void sent(long call, int entries, long committedIndex) {
+    dueIndex = committedIndex + Math.ceilDiv(entries, 2);
     lastCall = call;
     sentAtMillis = nowMillis.getAsLong();
     awaited = true;
@@ -53,7 +65,8 @@ final class Flight {
   }
 
   /** Whether another request may follow now. */
-  synchronized boolean hasRoom(boolean isFarBehind) {
-    return isEmpty() || !(probing || isFarBehind);
+  synchronized boolean hasRoom(long matchIndex, long committedIndex) {
+    boolean mayOverlap = committedIndex - matchIndex <= FAR_BEHIND || committedIndex >= dueIndex;
+    return isEmpty() || (!probing && mayOverlap);
   }
 }

@@ -34,9 +34,6 @@ final class Sender extends GrpcLogAppender {
   /** More than a deposed leader can have added: 64 proposals, and in 0.1.0 a note for each. */
   private static final long STEP_BACK = 256;
 
-  /** A third of a second of full ticks. */
-  private static final long FAR_BEHIND = 16;
-
   private static final Field STREAM =
       RatisInternals.field(GrpcLogAppender.class, "appendLogRequestObserver");
 
@@ -148,7 +145,7 @@ final class Sender extends GrpcLogAppender {
         request = super.newAppendEntriesRequest(callId, /* heartbeat= */ true);
       }
       if (request != null && request.getEntriesCount() > 0) {
-        flight.sent(callId);
+        flight.sent(callId, request.getEntriesCount(), getRaftLog().getLastCommittedIndex());
       }
       return request;
     } catch (IllegalStateException e) {
@@ -190,13 +187,10 @@ final class Sender extends GrpcLogAppender {
   /**
    * A leader that still has a truncation to carry out would count itself for entries that it has
    * not synced. And for a follower that is away, Ratis would read and encode megabytes at each try.
-   * One that is far behind gets a request at a time, since the next write shares the link and the
-   * network's thread with them.
    */
   private boolean withholdsEntries() {
-    long behind = getRaftLog().getLastCommittedIndex() - getFollower().getMatchIndex();
     return syncs.isTruncating()
-        || !flight.hasRoom(behind > FAR_BEHIND)
+        || !flight.hasRoom(getFollower().getMatchIndex(), getRaftLog().getLastCommittedIndex())
         || getFollower().getLastRpcResponseTime().elapsedTimeMs() > Elections.PATIENCE_MILLIS;
   }
 

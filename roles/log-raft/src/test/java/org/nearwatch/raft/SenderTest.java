@@ -60,9 +60,8 @@ class SenderTest {
       int leader = log.pinLeader();
       log.write(1);
       LogAppender real = new Innards(log.host(leader)).sender((leader + 1) % 3);
-      long[] match = {Long.MAX_VALUE / 2};
       AtomicLong clock = new AtomicLong();
-      Sender ours = unconnected(real, follower(real, () -> 1, () -> match[0]), clock::get);
+      Sender ours = unconnected(real, follower(real, () -> 1, () -> Long.MAX_VALUE), clock::get);
       assertThat(sends(ours, 1)).isTrue();
       assertThat(sends(ours, 2)).as("without waiting").isTrue();
 
@@ -77,8 +76,8 @@ class SenderTest {
       assertThat(sends(ours, 7)).isTrue();
       assertThat(sends(ours, 8)).isTrue();
 
-      match[0] = Long.MIN_VALUE / 2;
-      assertThat(sends(ours, 9)).as("far behind").isFalse();
+      answer(ours, 7, AppendResult.INCONSISTENCY);
+      assertThat(sends(ours, 9)).isFalse();
       clock.addAndGet(Flight.PATIENCE_MILLIS);
       assertThat(sends(ours, 10)).as("an answer may never come").isTrue();
       assertThat(sends(ours, 11)).isFalse();
