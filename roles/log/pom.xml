@@ -17,6 +17,11 @@
     </dependency>
     <dependency>
       <groupId>org.nearwatch</groupId>
+      <artifactId>nearwatch-storage</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.nearwatch</groupId>
       <artifactId>nearwatch-testkit</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

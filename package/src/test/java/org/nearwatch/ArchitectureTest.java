@@ -52,7 +52,7 @@ class ArchitectureTest {
     "storage, core feed",
     "store, core feed replica storage alerts",
     "replica, core feed",
-    "log, core feed",
+    "log, core feed storage",
     "raft, core feed log",
     "delivery, core engine",
     "changes, core engine delivery",

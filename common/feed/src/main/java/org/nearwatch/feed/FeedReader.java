@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
@@ -81,6 +82,7 @@ public final class FeedReader {
   private final Map<Address, Long> holed = new HashMap<>();
 
   private List<Address> sources;
+  private @Nullable Slice slice;
   private @Nullable Stream current;
   private @Nullable Stream candidate;
   private long position;
@@ -149,6 +151,26 @@ public final class FeedReader {
     turn = 0;
     failures = 0;
     if (current == null || !current.address.equals(sources.getFirst())) {
+      tryNext();
+    }
+  }
+
+  /**
+   * From the next tick on, the records outside a slice may be empty, and those within it are not.
+   * It must have been made to read whole ticks. A change costs a new link.
+   */
+  public void setSlice(Slice changed) {
+    Slice part = changed.isWhole() ? null : changed;
+    if (closed || Objects.equals(part, slice)) {
+      return;
+    }
+    slice = part;
+    Stream stale = current == null ? candidate : current;
+    if (stale != null && stale.hasAsked) {
+      stale.link.close();
+      current = null;
+      dropCandidate();
+      turn = Math.max(0, sources.indexOf(stale.address));
       tryNext();
     }
   }
@@ -301,6 +323,7 @@ public final class FeedReader {
     final Link link;
     final ArrayDeque<WireReader> waiting = new ArrayDeque<>();
     long heardAtMillis;
+    boolean hasAsked;
     private int takenBytes;
     private boolean askedForNewest;
 
@@ -312,7 +335,12 @@ public final class FeedReader {
     @Override
     public void onOpen(Link opened) {
       askedForNewest = position == NEWEST;
-      opened.send(new WireWriter().varint(position + 1));
+      hasAsked = true;
+      WireWriter ask = new WireWriter().varint(position + 1);
+      if (slice != null && opened.version() >= ReadProtocol.SLICES_VERSION) {
+        slice.write(ask);
+      }
+      opened.send(ask);
     }
 
     @Override
@@ -352,7 +380,7 @@ public final class FeedReader {
     /** Malformed bytes must surface here, where they close the link and not the node. */
     private void checkTicks(WireReader in) {
       do {
-        ReadProtocol.check(Tick.read(in), !service.equals(ReadProtocol.SERVICE));
+        ReadProtocol.check(Tick.read(in), slice != null || !service.equals(ReadProtocol.SERVICE));
       } while (in.hasMore());
     }
 

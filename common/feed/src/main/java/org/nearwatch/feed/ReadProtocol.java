@@ -9,7 +9,8 @@ import org.nearwatch.core.wire.Format;
  * The messages between a {@link FeedReader} and a {@code FeedServer}.
  *
  * <pre>
- *   to the server  first: the position after which to read, plus 1 (0 asks for the newest)
+ *   to the server  first: the position after which to read, plus 1 (0 asks for the newest),
+ *                  and from version 6 perhaps a {@link Slice}
  *                  then: how many more bytes of ticks the reader has taken
  *   TICKS          one or more ticks
  *   TRIMMED        the oldest position: the log no longer has what was asked for
@@ -19,7 +20,10 @@ import org.nearwatch.core.wire.Format;
  * </pre>
  */
 public final class ReadProtocol {
-  public static final Format SERVICE = new Format("feed-read", 5);
+  public static final Format SERVICE = new Format("feed-read", 5).raisedAt(4);
+
+  /** The version of that from which a reader may name a {@link Slice}. */
+  static final int SLICES_VERSION = 6;
 
   /** The same, with each tick's {@code outline} in its place. */
   public static final Format OUTLINES = new Format("feed-outline", 3);

@@ -13,6 +13,7 @@ import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.FeedReader;
 import org.nearwatch.feed.ReadProtocol;
 import org.nearwatch.feed.ReadProtocol.Reply;
+import org.nearwatch.feed.Slice;
 
 /**
  * Serves {@link FeedReader}s from a {@link TickSource}. A reader that keeps up is handed each tick
@@ -31,6 +32,11 @@ public final class FeedServer {
   private final View whole = new View(UnaryOperator.identity());
   private final View outlines = new View(Tick::outline);
   private final View searches = new View(Tick::searches);
+  private final Slicer slicer = new Slicer();
+
+  /** The message of each slice in turn, since few readers have the same. */
+  private final WireWriter sliced = new WireWriter();
+
   private final TickServer singleTicks;
   private long bytesSent;
   private boolean reluctant;
@@ -66,6 +72,7 @@ public final class FeedServer {
         cursor.write(tick, message.u8(Reply.TICKS.ordinal()));
       }
       cursor.send(message, tick.endPosition());
+      sliced.clear();
     }
   }
 
@@ -102,7 +109,7 @@ public final class FeedServer {
   }
 
   private final class Cursor implements LinkHandler {
-    final View view;
+    View view;
     private final Link link;
     private boolean started;
     private boolean reading;
@@ -126,6 +133,9 @@ public final class FeedServer {
         return;
       }
       after = in.varlong() - 1;
+      if (in.hasMore()) {
+        view = new View(slicer.to(Slice.read(in)), sliced);
+      }
       if (reluctant) {
         loop.schedule(RELUCTANCE_MILLIS, this::start);
       } else {

@@ -1,11 +1,13 @@
 package org.nearwatch.log;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.nearwatch.log.Samples.posts;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Settings;
@@ -14,10 +16,15 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.plan.Step;
+import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Tick;
+import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.FeedReader;
 import org.nearwatch.feed.PlanFollower;
 import org.nearwatch.feed.ReadProtocol;
+import org.nearwatch.feed.Slice;
+import org.nearwatch.feed.Write;
+import org.nearwatch.storage.Sharding;
 import org.nearwatch.testkit.SimWorld;
 
 class ReadingTest {
@@ -46,6 +53,48 @@ class ReadingTest {
     world.await("the feed", 1000, () -> tail.position == 10);
 
     assertThat(tail.records.keySet()).containsExactly(6L, 7L, 8L, 9L, 10L);
+  }
+
+  @Test
+  void aReaderOfASliceIsSentJustItsShardsFromFilesOrLiveAndAfterAChange() {
+    List<Write> writes = IntStream.range(0, 600).mapToObj(i -> postWithId("id-" + i)).toList();
+    log.append(writes.subList(0, 200));
+    Tail tail = new Tail(client, List.of(follower), 0);
+    tail.reader.setSlice(new Slice(4, List.of(1)));
+    world.await("the old ticks", 1000, () -> tail.position == 200);
+    log.append(writes.subList(200, 400));
+    world.await("the new tick", 1000, () -> tail.position == 400);
+    tail.reader.pause();
+    log.append(writes.subList(400, 600));
+    world.runFor(100);
+
+    tail.reader.setSlice(new Slice(4, List.of(1, 3)));
+    tail.reader.resume();
+
+    world.await("the tick that waited", 1000, () -> tail.position == 600);
+    for (int i = 0; i < writes.size(); i++) {
+      int shard = Sharding.ofId(("id-" + i).getBytes(UTF_8), 4);
+      boolean isWanted = shard == 1 || (shard == 3 && i >= 400);
+      assertThat(tail.records.get(i + 1L))
+          .isEqualTo(isWanted ? writes.get(i).record() : new byte[0]);
+    }
+  }
+
+  @Test
+  void aPostWhoseIdCannotBeReadIsInEverySlice() {
+    byte[] post = Records.post(1, 2, new byte[] {'a'}, new byte[] {Records.BODY_HAS_ID, 100});
+    Tail tail = new Tail(client, List.of(follower), 0);
+    tail.reader.setSlice(new Slice(4, List.of()));
+
+    log.append(List.of(new Write(post, null)));
+
+    world.await("the feed", 1000, () -> tail.position == 1);
+    assertThat(tail.records.get(1L)).isEqualTo(post);
+  }
+
+  private static Write postWithId(String id) {
+    byte[] body = new WireWriter().u8(Records.BODY_HAS_ID).string(id).toBytes();
+    return new Write(Records.post(1, 2, new byte[] {'a'}, body), null);
   }
 
   @Test

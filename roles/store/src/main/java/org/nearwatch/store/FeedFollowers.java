@@ -10,7 +10,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.TimeSheet;
@@ -20,11 +19,10 @@ import org.nearwatch.core.plan.Losses;
 import org.nearwatch.core.record.RecordKind;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
-import org.nearwatch.core.record.Renewal;
-import org.nearwatch.core.record.StandIn;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.feed.FeedCheck;
 import org.nearwatch.feed.FeedReader;
+import org.nearwatch.feed.Slice;
 import org.nearwatch.storage.Sharding;
 import org.nearwatch.store.index.Contents;
 import org.nearwatch.store.index.Foresight;
@@ -32,7 +30,8 @@ import org.nearwatch.store.index.Foresight;
 /**
  * Reads the feed for a node's copies. Each begins with a reader of its own, so that one which is
  * behind holds up no other, and readers become one when they reach the same position. Beyond a few
- * readers, a copy waits with one that is behind it until that has come to its position.
+ * readers, a copy waits with one that is behind it until that has come to its position. A reader is
+ * sent only the {@link Slice} of its copies.
  */
 final class FeedFollowers {
   /** Of followers, and of scouts. Each may have {@code ReadProtocol.WINDOW_BYTES} in the heap. */
@@ -64,6 +63,7 @@ final class FeedFollowers {
     long after = copy.readsAfter();
     Follower follower = all.size() < MOST_READERS ? open(after) : nearestBehind(after);
     follower.copies.put(copy.shard, copy);
+    follower.askForItsShards();
   }
 
   private Follower open(long after) {
@@ -90,6 +90,8 @@ final class FeedFollowers {
     for (Follower follower : List.copyOf(all)) {
       if (follower.copies.remove(copy.shard) != null && follower.copies.isEmpty()) {
         follower.close();
+      } else {
+        follower.askForItsShards();
       }
     }
   }
@@ -147,57 +149,22 @@ final class FeedFollowers {
     }
   }
 
-  private interface Changes {
-    void change(int shard, ShardCopy.Reading change);
-  }
-
-  private void forEachChange(Tick tick, Changes changes) {
-    if (!tick.isPlan()) {
-      tick.forEach((position, data, at, length) -> read(position, data, at, length, changes));
-    }
-  }
-
-  private void read(long position, byte[] data, int at, int length, Changes changes) {
-    int count = shards.getAsInt();
-    switch (RecordKind.of(data, at)) {
-      case POST -> {
-        byte[] id = Records.id(data, at, length);
-        long hash = Records.idHash(id);
-        changes.change(
-            id.length == 0 ? Sharding.ofPost(id, position, count) : Sharding.ofIdHash(hash, count),
-            new NewPost(position, hash, data, at, length));
-      }
+  /** What a record does to a copy of the shard that it belongs to. */
+  private static ShardCopy.Reading changeOf(long position, byte[] data, int at, int length) {
+    RecordKind kind = RecordKind.of(data, at);
+    return switch (kind) {
+      case POST ->
+          new NewPost(position, Records.idHash(Records.id(data, at, length)), data, at, length);
       case SUBSCRIBE ->
-          changes.change(
-              Sharding.ofSubscribe(position, count),
-              contents -> contents.add(position, Arrays.copyOfRange(data, at, at + length)));
-      case REMOVE -> {
-        long post = Removal.post(data, at);
-        ShardCopy.Reading remove = new Remove(position, post);
-        if (StandIn.isBlindRemove(data, at)) {
-          IntStream.range(0, count).forEach(shard -> changes.change(shard, remove));
-        } else {
-          changes.change(Sharding.ofPost(Records.id(data, at, length), post, count), remove);
-        }
-      }
+          contents -> contents.add(position, Arrays.copyOfRange(data, at, at + length));
+      case REMOVE -> new Remove(position, Removal.post(data, at));
       case UNSUBSCRIBE ->
-          changes.change(
-              Sharding.ofSubscribe(Records.target(data, at), count),
-              contents ->
-                  contents.unsubscribe(Arrays.copyOfRange(data, at, at + length), position));
+          contents -> contents.unsubscribe(Arrays.copyOfRange(data, at, at + length), position);
       case REVISE ->
-          changes.change(
-              Sharding.ofSubscribe(Records.target(data, at), count),
-              contents -> contents.revise(position, Arrays.copyOfRange(data, at, at + length)));
-      case NOTE -> {
-        if (Renewal.is(data, at, length)) {
-          changes.change(
-              Sharding.ofIdHash(Renewal.idHash(data, at), count),
-              contents -> contents.renew(position, Arrays.copyOfRange(data, at, at + length)));
-        }
-      }
-      case RESPELL, WIDEN, FILL, SLEEP, KEEP, PLAN, EDIT, CLAIM, REPOST -> {}
-    }
+          contents -> contents.revise(position, Arrays.copyOfRange(data, at, at + length));
+      case NOTE -> contents -> contents.renew(position, Arrays.copyOfRange(data, at, at + length));
+      case RESPELL, WIDEN, FILL, SLEEP, KEEP, PLAN, EDIT, CLAIM, REPOST -> throw kind.outOfPlace();
+    };
   }
 
   private final class Scout implements FeedCheck.Listener, FeedReader.Listener {
@@ -241,8 +208,10 @@ final class FeedFollowers {
 
     @Override
     public void onTick(Tick tick) {
-      if (!seen.has(tick.endPosition(), tick.checksumAfter())) {
-        forEachChange(tick, (_, _) -> found = true);
+      if (!tick.isPlan() && !seen.has(tick.endPosition(), tick.checksumAfter())) {
+        tick.forEach(
+            (position, data, at, length) ->
+                found |= Sharding.ofRecord(position, data, at, length, 1) != Sharding.NONE);
       }
       if (found || tick.endPosition() >= gap.after()) {
         end(found);
@@ -278,6 +247,10 @@ final class FeedFollowers {
 
     Follower(long after) {
       reader = new FeedReader(env, logs, after, this);
+    }
+
+    void askForItsShards() {
+      reader.setSlice(new Slice(shards.getAsInt(), List.copyOf(copies.keySet())));
     }
 
     void close() {
@@ -318,16 +291,18 @@ final class FeedFollowers {
       for (int shard = 0; shard < accepting.length; shard++) {
         byShard.add(new ArrayList<>());
       }
-      Changes own =
-          (shard, change) -> {
-            if (accepting[shard] != null) {
-              byShard.get(shard).add(change);
-            }
-          };
       if (!tick.isPlan()) {
         tick.forEach(
             (position, data, at, length) -> {
-              read(position, data, at, length, own);
+              if (length == 0) {
+                return;
+              }
+              int shard = Sharding.ofRecord(position, data, at, length, accepting.length);
+              if (shard == Sharding.ALL) {
+                byShard.forEach(own -> own.add(changeOf(position, data, at, length)));
+              } else if (shard != Sharding.NONE && accepting[shard] != null) {
+                byShard.get(shard).add(changeOf(position, data, at, length));
+              }
               sheet.weigh(position, length);
             });
       }
@@ -343,6 +318,7 @@ final class FeedFollowers {
         if (!equals(other) && other.hasTicked && other.reader.position() == reader.position()) {
           copies.putAll(other.copies);
           other.close();
+          askForItsShards();
         }
       }
     }

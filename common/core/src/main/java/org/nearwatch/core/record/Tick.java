@@ -153,6 +153,11 @@ public record Tick(
     }
     WireWriter out = new WireWriter(2 * count);
     forEach((_, bytes, at, size) -> out.bytes(bytes, at, cut.keptBytes(bytes, at, size)));
+    return withRecords(out);
+  }
+
+  /** This tick with as many other records, each after its length. It shares the writer's array. */
+  public Tick withRecords(WireWriter out) {
     return new Tick(
         number,
         endPosition,
