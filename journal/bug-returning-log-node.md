@@ -31,6 +31,7 @@ That this was the cause at full size is inferred. It fits the extra processor ti
 - After a refusal or a broken stream, requests go one at a time until one is taken. So nothing is sent again while it is on its way.
 - A heartbeat names no entry while a request is unanswered.
 - A follower that is more than 16 entries behind the commit also gets one request at a time. That leaves 4 MB at most ahead of a new entry, on the link and the network's thread, where there were 32.
+- But its next request goes anyway once the log has committed half as many entries as the last one held. So it is offered at least twice the log's pace.
 
 `-Dreaders=2 -Duplink=500`, with `30000 80000 80000 lose 80000 return 80000 80000 80000`. Each node had one core, of which the host withheld up to half. One run each, so go by the counts.
 
@@ -43,7 +44,8 @@ That this was the cause at full size is inferred. It fits the extra processor ti
 With all three nodes up the loopback carries 63. Most of the remaining refusals followed elections.
 
 **The waits show nothing either way.** Acknowledgements took up to 0.7 s in the first row's return. The other two each had an election during it, and so up to 2.6 s. Every run also had elections with no fault, so I put those down to the host, but did not prove it.
-The last row's return had that election in it too, and its time needs measuring again on quiet cores.
+
+**One request at a time was too slow.** In the last row the follower got about 13 MB a second, and the feed grew by 11.5. Reading a segment, sending it and syncing it no longer overlapped, and Ratis cuts a request short if the reading takes long. Hence the last rule.
 
 ## Options
 
@@ -51,8 +53,9 @@ The last row's return had that election in it too, and its time needs measuring 
 |---|---|
 | Drop the refusals of requests that were sent before the last one | Not built. Ratis would still forget the rest at the first, and repeat them |
 | Let the follower answer a repeat with success | Not built. It would edit requests on the path on which every acknowledgement rests, and leave the first round of repeats |
-| Pace the catch-up at a multiple of the feed's rate | Not built. On a full link TCP already gives it about one reader's share. And a follower that becomes needed for a majority must not be paced by a feed that waits for it |
-| **One request at a time** | Kept. The follower's link and disk set the pace, with no rate to choose |
+| Cap the catch-up at a multiple of the feed's rate | Not built. A follower that becomes needed for a majority must not be paced by a feed that waits for it |
+| One request at a time | It may never catch up |
+| **That, or twice the log's pace if it is more** | Kept |
 
 ## Wrong guesses
 
@@ -61,6 +64,6 @@ The last row's return had that election in it too, and its time needs measuring 
 
 ## Cost
 
-A follower that is far behind gets at most 4 MB for each round trip and sync. At 50 ms that is 80 MB a second, against 27 for the heaviest feed. If a request is never answered and its stream does not break, the next waits 3 s.
+Beside a light feed, a follower that is far behind gets at most 4 MB for each round trip and sync. At 50 ms that is 80 MB a second. If a request is never answered and its stream does not break, the next waits 3 s.
 
-**Test.** `SenderTest.afterARefusalNothingIsSentAgainWhileItIsStillOnItsWay`.
+**Tests.** `SenderTest.afterARefusalNothingIsSentAgainWhileItIsStillOnItsWay`, and `FlightTest`.

@@ -65,9 +65,9 @@ The old objection was right. `LogBenchmark`, with one core for each node, in ns 
 | | Leader | Followers |
 |---|--:|--:|
 | 100,000 posts a second, on time, three samples | 2.1; 4.5; 2.3 | 2.0 to 3.9 |
-| 400,000 to 600,000 offered, in an overload, on busier hosts | 8.4 to 17 | 6.6 to 9.4 |
+| 400,000 offered, an overload, on a busier host; one sample | 17 | 6.6 |
 
-So in an overload a leader can seem twice as slow for leading alone, and the lead would circle. A node that has given way therefore reports no better than its time as leader, for five minutes. In two runs of 30 s of overload the lead then came to rest.
+So in an overload a leader can seem twice as slow, probably for leading alone, and the lead would circle. A node that has given way therefore reports no better than its time as leader, for five minutes. In two runs of 30 s of overload the lead then came to rest.
 I first chose one minute, which would have allowed three hand-overs a minute for as long as an overload lasts.
 
 **A hand-over is dear on starved cores.** It paused writes for 0.6 to 1.4 s here, since the heir has never run a leader's code. My first form acted after 1 s of lateness and one comparison, and moved the lead with no fault but the host's.
