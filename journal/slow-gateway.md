@@ -59,3 +59,24 @@ Only the chosen one was built.
 `loop_delay` could not serve as the figure. It counts from when its timer ran, and a process that is held back runs its timer late and the task at once.
 
 **Tests.** `GatewayWaitsTest`, `LookoutTest`, `OwnDelayTest` and `SlowGatewayTest`.
+
+## At full size, with a host that withheld 70%
+
+In one run of `market` on 5ee70015, a host took more and more of one gateway's three cores during the surge. That gateway of six had 3,900 streams and 220,000 watches. The run's one late spell was this.
+
+| Seconds | Cores withheld | Its writes a second | Everyone's longest write; change, ms |
+|---|--:|--:|--:|
+| 110 to 112 | 1.3 | 16,000 | 323; 425 |
+| 112 to 114 | 1.7 | 10,000 | 850; 1,031 |
+| 114 to 118 | 2.1 to 2.2 | 600 | 850; **3,539** |
+| 118 to 122 | 1.8 to 1.9 | 0 | 259; 1,457 |
+
+**So writers do leave a slow gateway at this size, and half its cores cost a second.** What was late was its own streams, once it had less than they alone need. Only 642 of them moved, and those waited up to 2.1 s.
+
+Two things stand in the way, and neither is mended:
+
+- **`/readyz` does not show how late results are.** The gateway's own delay was 157 ms at worst, while it said that its results might be 2 s behind. So few clients saw two answers of 500 ms. But a move takes about a second too, so even a prompt one would leave no margin.
+- **Its [linger](gateway-linger.md) stayed at 30 ms.** `LoopLoad` adds a thread's processor time and its wait for a processor, and Linux counts withheld time as neither. A thread that spun for 3.0 s here had 1.37 s of the first and 0.03 of the second, with 1.63 withheld.
+  So a starved loop seems half idle. Its busy time should be taken by the clock. A linger of 300 ms would save about a third of its writes (computed). That was not built, since it would also lengthen the linger wherever a host withholds a little, and needs timing on both kinds of machine.
+
+**A gateway that is lost** cost changes 2.6 s at full size. Of that, 1.5 to 2.1 s were the load generator's own wait before it moved a stream. The Java client moves one after 1 s, and now the load generator does. That changes the measurement, and not the product.
