@@ -14,17 +14,18 @@ These are 3 simulated seconds after 4, on seed 7, which was not the one used in 
 
 | | 4 MB/s, 10 ms | 12 MB/s, 10 ms | 12 MB/s, 120 ms | 50 MB/s, 25 ms |
 |---|---|---|---|---|
-| One line, and the old sizes | 95%, 3,109, 3,124 | 100%, 1,365, 1,367 | 99%, 1,362, 1,365 | |
-| Priorities, and the old sizes | 94%, 2,535, 3,381 | 100%, 854, 1,366 | 99%, 854, 1,366 | |
-| Priorities, and short fixed sizes: 1 MiB proposed, 512 KiB a writer | 99%, 313, 536 | 99%, 106, 183 | **63%**, 168, 330 | **51%**, 57, 122 |
-| One line, and credit | 99%, 963, 996 | 100%, 719, 748 | 100%, 1,156, 1,175 | |
-| **Priorities and credit** | 98%, 245, 653 | 100%, 209, 520 | 100%, 520, 1,294 | |
+| One line, and the old sizes | 100%, 3,127, 3,147 | 101%, 1,313, 1,315 | 98%, 1,314, 1,316 | 100%, 321, 322 |
+| Priorities, and the old sizes | 100%, 2,439, 3,451 | 101%, 764, 1,316 | 98%, 766, 1,317 | 99%, 187, 336 |
+| Priorities, and short fixed sizes: 1 MiB proposed, 512 KiB a writer | 100%, 292, 528 | 100%, 98, 179 | **60%**, 161, 364 | **50%**, 57, 121 |
+| One line, and credit | 100%, 888, 899 | 98%, 732, 737 | 94%, 1,136, 1,178 | 97%, 359, 359 |
+| **Priorities and credit** | 100%, 402, 794 | 98%, 288, 581 | 95%, 647, 1,192 | 96%, 210, 381 |
 
-The blank cells gave no figures, and the cause was not looked into. With `-Dfigures=true` the test prints the last row.
+All rows have writers that keep to their credit, which gateways did not do before. The other rows are the last one with `Credit`'s two results fixed, or with `WaitingRequests` in order of arrival. With `-Dfigures=true` the test prints its figures.
 
+- The old sizes are right for a log of 50 MB/s, and credit gains nothing there. It is the slow log that needs it.
 - Priorities alone gain little. The wait is in what has been proposed, which cannot be reordered.
 - Short fixed sizes are the simplest, and the best at one speed. They halve the capacity of a fast log, or of one whose nodes are far apart.
-- Credit alone shortens the line, but gives bytes in proportion to what is offered. The owed writer and the modest one got only 45 to 75% of theirs through. With both changes they got it all.
+- Credit alone shortens the line, but gives bytes in proportion to what is offered. The owed writer got as little as 48% of its bytes through. With both changes it got 97% or more.
 
 We also thought of letting each writer size its own window, which needs no message. But a writer cannot tell a slow commit from other writers' queue. The leader can, and its grant costs a message only when it changes by 64 KiB.
 
@@ -32,12 +33,20 @@ Owed work gets three bytes of four, not all. Otherwise a stock that expires at o
 
 ## What failed
 
-- **One entry took all the room.** It was answered at once and followed by its like, so nothing overlapped, and a barrier waited for two such entries: 490 ms at 4 MB/s. With six entries to the room that was 190.
-- **A fixed span** would throttle a log whose commits take longer than it, down to the least size. So the span grows with the time of a commit that had little ahead of it.
-- **A mean of those times** would be raised by one stall, and the overload that follows a stall has no such commits to lower it again. So it takes two slow commits that do not overlap to raise the time, and any fast one lowers it.
+- **One entry took all the room.** It was answered at once and followed by its like, so nothing overlapped, and a barrier waited for two such entries: 490 ms at 4 MB/s. Smaller entries and a lower least size made that 190.
+- **A span of 100 ms and twice the least commit** looked right on a steady model, and was the first to be merged. But a window that follows the answers shrinks whenever commits take longer than the span, whatever the reason.
+  Real nodes on crowded cores had such commits, so the model was given them too. With commits of 250 ms and a load of three eighths of the capacity, it stored **51%** of that load over 12 s, where the old sizes stored 97%.
+- **More slack only moved the hole**, to 72% at 400 ms. The window shrinks slowly, and the commit was timed again only once it had reached its least size. A full queue and a slow commit look the same until the queue is emptied, so now it is, once in four spans of slow answers.
+  With 15 MB/s offered to a log of 40, and commits that go from 10 ms to 400, that takes the share stored from 49% to all of it.
+- **The wait for a leader counted as being crowded out.** With 4 MiB sent at once that seldom showed. With a small first credit, a backlog that had waited 2 s for an election was given up. The count now begins with the leader.
+
+On real processes, `LogBenchmark` was run once with each of the old sizes and the first two spans. The machine was so crowded that every run had elections, so it ranks nothing.
 
 ## What it costs
 
-A writer that was quiet begins with 256 KiB, and needs two round trips to come to 4 MiB. When all commits suddenly become slow, the log stores little for two of them. Until the leader and a writer both run this release, that writer has 4 MiB and no priority, except for its barriers.
+- An overloaded log stores up to 5% less than it could, since it drains now and then.
+- A writer that was quiet begins with 256 KiB, and needs three round trips to come to 4 MiB. After a stall of half a second, the longest write took 860 ms in the model, and 540 with the old sizes.
+- Until the leader and a writer both run this release, that writer has 4 MiB and no priority, except for its barriers.
 
 `BUSY` and the bound on waiting bytes stay. The first is needed around a finalize, and the second bounds the heap under hundreds of writers, each of which may send one request.
+A writer still drops a request that has waited 2 s for its turn, since a gateway lets writes in without credit while there is no leader.

@@ -7,7 +7,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Address;
@@ -63,18 +62,19 @@ class CreditTest {
     assertThat(sweeps).allSatisfy(each -> assertThat(each.rate()).isBetween(2.7e6, 3.3e6));
   }
 
-  @ParameterizedTest
-  @ValueSource(longs = {250, 300, 400})
-  void commitsThatBecomeSlowUnderLoadAreNotTakenForOverload(long commitMillis) {
-    log.consensus().limit(20e6, 10);
-    Source only = new Source(Priority.NEW, 8e6);
+  @Test
+  void commitsThatBecomeSlowUnderLoadAreNotTakenForOverload() {
+    log.consensus().limit(40e6, 10);
+    for (int i = 0; i < 3; i++) {
+      new Source(Priority.NEW, 5e6);
+    }
     start();
-    log.consensus().limit(20e6, commitMillis);
+    log.consensus().limit(40e6, 400);
     world.runFor(3000);
 
     measureAgain();
 
-    assertThat(only.rate()).isGreaterThan(0.9 * 8e6);
+    assertThat(sources).allSatisfy(each -> assertThat(each.rate()).isGreaterThan(0.9 * 5e6));
   }
 
   @Test
