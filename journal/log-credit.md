@@ -38,7 +38,7 @@ Owed work gets three bytes of four, not all. Otherwise a stock that expires at o
   Real nodes on crowded cores had such commits, so the model was given them too. With commits of 250 ms and a load of three eighths of the capacity, it stored **51%** of that load over 12 s, where the old sizes stored 97%.
 - **More slack only moved the hole**, to 72% at 400 ms. The window shrinks slowly, and the commit was timed again only once it had reached its least size. A full queue and a slow commit look the same until the queue is emptied, so now it is, once in four spans of slow answers.
   With 15 MB/s offered to a log of 40, and commits that go from 10 ms to 400, that takes the share stored from 49% to all of it.
-- **The wait for a leader counted as being crowded out.** With 4 MiB sent at once that seldom showed. With a small first credit, a backlog that had waited 2 s for an election was given up. The count now begins with the leader.
+- **The wait for a leader counted as being crowded out.** With 4 MiB sent at once that seldom showed. With a small first credit, a backlog that had waited 2 s for an election was given up. The count now begins with the leader. Barriers stood behind that backlog too, and now pass it.
 
 On real processes, `LogBenchmark` was run once with each of the old sizes and the first two spans. The machine was so crowded that every run had elections, so it ranks nothing.
 

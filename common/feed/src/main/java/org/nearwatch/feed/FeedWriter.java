@@ -392,6 +392,12 @@ public final class FeedWriter {
     sent.clear();
     sentBytes = 0;
     pump();
+    for (Request request : List.copyOf(unsent.values())) {
+      if (link != null && request.batch.needsNoCredit() && !mayBeAbandoned(request)) {
+        unsent.remove(request.id);
+        send(request, link);
+      }
+    }
   }
 
   /** Takes a request out of line. A late answer from a former leader is as good as any. */

@@ -94,7 +94,7 @@ class CreditTest {
   }
 
   @Test
-  void aBacklogThatWaitedForALeaderIsStoredWhole() {
+  void aBacklogThatWaitedForALeaderIsStoredWholeAndHoldsUpNoBarrier() {
     log.consensus().limit(12e6, 30);
     NodeSpec leader = log.awaitReady();
     List<NodeSpec> away = log.specs().stream().filter(each -> !each.equals(leader)).toList();
@@ -106,11 +106,15 @@ class CreditTest {
       writer.appendAdmitted(List.of(post()), null, outcomes::addAll);
     }
 
+    List<Integer> answeredBeforeBarrier = new ArrayList<>();
+    writer.barrier(_ -> answeredBeforeBarrier.add(outcomes.size()));
+
     world.runFor(2100);
     away.forEach(log::start);
 
     world.await("the answers", 5000, () -> outcomes.size() == 300);
     assertThat(outcomes).allMatch(Outcome::isInFeed);
+    assertThat(answeredBeforeBarrier.getFirst()).isLessThan(100);
   }
 
   private static Write post() {
