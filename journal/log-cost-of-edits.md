@@ -45,5 +45,7 @@ The posts of a fill get the same. The leader checks an edit once and not twice, 
 | Let a stale edit hold up only the writes to its own id | At most the 16 MB that stood behind stale edits, of 374 MB in that overloaded run | A batch's positions must rise |
 | Read edits in place, with no copies | Up to 0.08 µs | A second parser for a stored format |
 
+That run's batches of edits had about 40 writes, and 2% of edits were stale. Each stale one sends the rest of its batch again, so the waste grows with the square of a batch's length. Long batches were not measured.
+
 **What stands in the way** at full size, by these figures and the roofline's: about 1.1 µs is the 3.5 ms that each of 50 entries a second costs in Ratis's hand-overs and our messages, 0.6 is packing, and at least 0.5 is applying and checking.
 That is over 2 before any byte is encrypted, sent or written. To get there, entries would have to be replicated by something leaner than Ratis and gRPC.
