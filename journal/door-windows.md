@@ -69,7 +69,7 @@ A first version made another caller wait 2.3 s beside a flood through eight gate
 
 ## The excuse for restarts stays
 
-Without `isRestartToBlame`, five cases of `RestartSharesTest` have 116 to 861 writes refused. Granting it at all times, to whoever is not being refused, fails seven of `FairShareTest`: loads that no bill shows get up to 51 s behind.
+[It went later](door-by-reports.md). Without `isRestartToBlame`, five cases of `RestartSharesTest` have 116 to 861 writes refused. Granting it at all times, to whoever is not being refused, fails seven of `FairShareTest`: loads that no bill shows get up to 51 s behind.
 
 ## Not built
 

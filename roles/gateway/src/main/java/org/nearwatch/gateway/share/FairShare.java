@@ -360,11 +360,19 @@ public final class FairShare {
   private void settle(Submission request) {
     if (isAbandoned(request)) {
       request.end(UNKNOWN);
-    } else if (logTakes(request) && mayFinish(request)) {
+      return;
+    }
+    // Then it is late for the time that its earlier pieces took, which is not its caller's doing.
+    boolean hasRoom =
+        !request.outcomes().isEmpty()
+            && !isPaced(request)
+            && room(request, 1) >= request.millisFrom(request.outcomes().size());
+    if ((hasRoom && FeedWriter.bytesOf(request.rest()) <= PIECE_BYTES)
+        || (logTakes(request) && mayFinish(request))) {
       sendPiece(request, Double.POSITIVE_INFINITY, request.rest().size());
     } else {
       request.account().markRefused(loop.nowMillis());
-      request.end(holdOf(request).refusal());
+      request.end((hasRoom ? Hold.LOG : holdOf(request)).refusal());
     }
   }
 

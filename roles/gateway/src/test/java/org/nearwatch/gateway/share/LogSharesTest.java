@@ -3,6 +3,7 @@ package org.nearwatch.gateway.share;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -73,6 +74,23 @@ class LogSharesTest {
     assertThat(other.refused).isZero();
     assertThat(other.worstMillis).isLessThan(2000);
     assertThat(flood.refused).isPositive();
+  }
+
+  /** The batch goes in two pieces, and the log answers the first just after its time is up. */
+  @Test
+  void theLastPieceOfABatchIsNotRefusedForAnElection() {
+    pipeline.poster(60, 0.015).steadily(1000);
+    Write listing = new Write(Records.post(0, 0, new byte[60], new byte[1000]), null);
+    Poster batches = pipeline.new Poster(listing, 1.2).steadily(300);
+    pipeline.run(10);
+
+    pipeline.logMillis = 3900;
+    batches.send(400, pipeline.loop.nowMillis() - 200, _ -> {});
+    pipeline.run(3);
+    pipeline.logMillis = 25;
+    pipeline.run(5);
+
+    assertThat(batches.refused).isZero();
   }
 
   /** Two tokens need 80% of the matcher. */
