@@ -13,4 +13,4 @@
 **Cost.** One more position for each sweep. A post leaves up to 25 ms later than it did, since sweeps are paced by the clock. A holder that takes over needs one more round trip, for its trial.
 A post that expires just after a heap now waits for that heap.
 
-**Tests.** `LateSweepsTest`. Five of its cases were seen to fail without the fix. Those that kill, freeze, cut off, mute or slow the sweeper passed before too, and guard the takeover.
+**Tests.** `SweepBacklogTest`, and six cases of `LateSweepsTest`, were seen to fail without the fix. Those that kill, freeze, cut off, mute or slow the sweeper passed before too, and guard the takeover.

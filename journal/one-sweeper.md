@@ -56,19 +56,19 @@ A read of a sleeper asks about the past, from which no sweep takes a post. Such 
 
 In the simulation, one shard with three holders and 60,000 posts that expire at once (`LateSweepsTest`). The removes have 2.45 MB.
 
-| Case | Before | After |
+| Case | With the log's credit alone | With this too |
 |---|--:|--:|
-| Round trips of 700 ms: the last removal | 10.2 s | 3.6 s, most of it the trial and the credit's growth |
-| The same: bytes sent | | 1.01 times the removes |
-| A log that takes 500 KB/s: bytes sent, and the last removal | | 1.01 times, and 5.0 s against a floor of 4.9 |
+| Commits of 700 ms: the last removal | 7.3 s | 3.6 s, most of it the trial and the credit's growth |
+| The same: bytes sent | 2.00 times | 1.01 times the removes |
+| A log that takes 500 KB/s: bytes sent, and the last removal | 1.99 times, and 9.0 s | 1.01 times, and 5.0 s against a floor of 4.9 |
 | The first holder is frozen, and returns: bytes sent | 1.90 times | under 1.1 |
-| Posts removed before an answer that names the last one | all | under half |
+| Posts removed before an answer that names the last one | no answer in 3 s | under half |
 
-The "before" figures had the delay on the links to the log, and the others in its commits.
+With whole simulated nodes, a sleeper's read amid a backlog got 503 before, and now gets the live post (`SweepBacklogTest`).
 
 **A wrong guess.** I first modelled a slow log by delaying the links, and saw everything sent twice. That was the writer, which takes a request that has not arrived in 200 ms for a stalled link, and sends its window again. It does so after an election too.
 
 ## What is left
 
-- A watch that would gain an overdue spare still waits until the sweep comes to that post. No store node is asked for a spare, so nothing hastens it.
+- A watch that would gain an overdue spare still waits until the sweep comes to that post. No store node is asked for a spare, so only a recall of that result hastens it.
 - If nearly all near posts are overdue, a fill is struck empty and asked again, one list's worth at a time.
