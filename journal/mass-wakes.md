@@ -38,7 +38,8 @@ The first two rows are one run each.
 Every 10 s a thread now marks what is cached as used, and reads the rest as huge pages. A pass over 6.6 GB takes 0.05 s of processor. It reads only while a 16th of the memory is free, so a store that is larger than its memory is not read round and round.
 That was the objection to reading 2 MiB at each fault. Locking the pages would need a privilege, and a limit that the node cannot know.
 
-**It is not shown that the marking keeps any page.** This machine dropped too few: in six minutes an idle copy lost 18 MB of 6,600, and a kept one was read again for 13. The reading does not depend on that.
+This machine drops pages too, though slowly. In nine minutes an idle copy of the shard lost 313 MB, while a kept one had 6 MB read again. A first form marked them only through a passing mapping, every 30 s.
+It lost about as much as the idle copy, 13 MB for 18 in a quieter spell, so each huge page now also gets a read of one byte.
 
 **Larger segments.** A model of the merge policy, with 15,000 posts a second and lifetimes that are exponential or even, gave these. The disk was 11.6 to 12.2 GB throughout.
 
@@ -54,6 +55,7 @@ That was the objection to reading 2 MiB at each fault. Locking the pages would n
 
 **A backlog of wakes waits its turn.** All wakes were prompt, so a read stood in one queue with every matcher's open calls, which held a quarter to half a second of work. A full round of wakes now goes behind reads and watched fills.
 It has four of the store's six threads, where it had all four. Fills that nobody watches share those four, in order, and had two.
+In `MassWakeTest`, where a search takes up to 400 ms, a read during a mass wake took 848 ms before and 463 after. A first result that does not wait for its wake is still prompt, and a crowd gets a few of those.
 
 ## More shards, on different sets of three
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.delivery.Watching;
@@ -17,6 +18,9 @@ class MassWakeTest {
 
   private static final int STORE_MILLIS = 400;
 
+  private static final int SLOWEST_SEARCH_MILLIS = 400;
+  private static final int READS = 12;
+
   /** In no other result, or those that have woken would need refills too, with the same right. */
   private static final int OWN_LAMPS = 1000;
 
@@ -29,14 +33,7 @@ class MassWakeTest {
     Subscription awake =
         bazaar.feed.subscription(bazaar.write(Bazaar.search(0, OWN_LAMPS, /* existing= */ true)));
     CheckedStream own = watch(List.of(awake));
-    List<Subscription> crowd =
-        bazaar
-            .write(Bazaar.each(1, SLEEPERS, i -> Bazaar.search(i * APART_E7, /* existing= */ true)))
-            .stream()
-            .map(bazaar.feed::subscription)
-            .toList();
-    bazaar.world.runFor(15_000);
-    assertThat(crowd).allMatch(each -> each.naps.beganBetween(0, bazaar.feed.end()));
+    List<Subscription> crowd = sleepers();
     bazaar.delay(Role.STORE, Role.MATCHER, STORE_MILLIS);
 
     CheckedStream many = watch(crowd);
@@ -47,6 +44,24 @@ class MassWakeTest {
     long end = bazaar.feed.end();
     assertThat(many.matchesSent()).isBetween(1, SLEEPERS - 1);
     bazaar.await("all results", () -> Math.min(own.progress(), many.progress()) >= end);
+  }
+
+  @Test
+  void aReadStandsInNoQueueOfTheirsAtTheStore() {
+    bazaar.write(Bazaar.each(1, 4, Bazaar::lamp));
+    List<Subscription> crowd = sleepers();
+    for (NodeSpec store : bazaar.cluster.all(Role.STORE)) {
+      bazaar.cluster.machine(store).disk().setSlowestMillis(SLOWEST_SEARCH_MILLIS);
+    }
+    CheckedStream many = watch(crowd.subList(READS, crowd.size()));
+    bazaar.world.runFor(500);
+
+    long began = bazaar.world.nowMillis();
+    crowd.subList(0, READS).forEach(each -> assertThat(bazaar.result(each)).hasSize(1));
+
+    assertThat((bazaar.world.nowMillis() - began) / READS)
+        .isLessThan(SLOWEST_SEARCH_MILLIS * 3 / 2);
+    assertThat(many.matchesSent()).as("the wake goes on").isLessThan(SLEEPERS - READS);
   }
 
   @Test
@@ -64,6 +79,18 @@ class MassWakeTest {
     long nearer = bazaar.write(Bazaar.lamp(1));
     bazaar.await("the nearer lamp", () -> stream.progress() >= nearer);
     assertThat(stream.matchesSent()).isEqualTo(2);
+  }
+
+  private List<Subscription> sleepers() {
+    List<Subscription> crowd =
+        bazaar
+            .write(Bazaar.each(1, SLEEPERS, i -> Bazaar.search(i * APART_E7, /* existing= */ true)))
+            .stream()
+            .map(bazaar.feed::subscription)
+            .toList();
+    bazaar.world.runFor(15_000);
+    assertThat(crowd).allMatch(each -> each.naps.beganBetween(0, bazaar.feed.end()));
+    return crowd;
   }
 
   /** Withdraws its match and its spare, of which the nearer has this number. */
