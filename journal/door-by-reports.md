@@ -52,6 +52,7 @@ The excuse for a lone writer's idle nodes, its floor under the budget and the ex
 - **That a caller's own samples show how far its fills have come.** A gateway whose subscribes happened not to be sampled took them all for filled. Matchers fill in order, so anybody's position will do.
 - **That the window on fills could end as soon as no result waits.** None waits also when the door has starved the store, and a flood then ran up 2,900 to 3,400 waiting results, against a bound of 2,500. Doubling it instead failed on four seeds of five. It ends once what it let in after the backlog has been filled promptly.
 - **That 2 s of fills was a safe window.** The backlog is that less the age of the report, and reached 2,560 to 3,400 on three seeds of five. It is 1.6 s now.
+- **That the model's overload was the real one.** On real processes, with 180,000 posts and 90,000 withdrawals a second offered, only a tenth to a fifth of the batches were refused, and the median wait grew to 14 s. Withdrawals kept their 4 s, and so filled the client's connections. And without keys only greedy connections were shed, but none is greedy while no more gets in than used to. In the model both waited 4 s for a refusal, and now under 1.1.
 
 ## What it costs
 

@@ -32,9 +32,6 @@ final class Account {
   private long greedyUntilMillis;
   private long refusedUntilMillis = Long.MIN_VALUE;
 
-  /** Since when its line has been too long without a break, or the end of time. */
-  long jammedSinceMillis = Long.MAX_VALUE;
-
   /** That of what it has lately sent, fading. */
   double sent;
 
@@ -77,10 +74,6 @@ final class Account {
   /** Its pool, or itself. */
   Account writer() {
     return pool == null ? this : pool;
-  }
-
-  boolean isToken() {
-    return pool == null;
   }
 
   /** Takes the estimate and the writes of a piece that is sent, or less those of a matched one. */
@@ -126,9 +119,14 @@ final class Account {
     writer().refusedUntilMillis = nowMillis + FairShare.PATIENCE_MILLIS;
   }
 
-  /** Whether it has just been refused: a token itself, or any of a pool if it is greedy. */
+  /** Whether it has just been refused: a token or a pool itself, or its pool if it is greedy. */
   boolean isBeingRefused(long nowMillis) {
-    return (isToken() || isGreedy) && nowMillis < writer().refusedUntilMillis;
+    return answersForWriter() && nowMillis < writer().refusedUntilMillis;
+  }
+
+  /** A connection that is not greedy is not to blame for the rest of its pool. */
+  boolean answersForWriter() {
+    return pool == null || isGreedy;
   }
 
   /** What it may add if its writer may owe so much. Half of that is sure for those not greedy. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -92,6 +93,11 @@ public final class FairShare {
   private final Set<Hold> holds = EnumSet.noneOf(Hold.class);
 
   private final Map<Hold, Long> heldMillis = new EnumMap<>(Hold.class);
+
+  /** For each writer whose line is too long, since when it has been. */
+  private final Map<Account, Long> jammedSinceMillis = new HashMap<>();
+
+  private long logShortUntilMillis = Long.MIN_VALUE;
   private boolean reviewIsDue;
   private long reviewedAtMillis;
   private long held;
@@ -180,6 +186,7 @@ public final class FairShare {
     holds.clear();
     waiting.values().forEach(line -> holds.add(holdOf(line.element())));
     holds.forEach(hold -> heldMillis.merge(hold, millis, Long::sum));
+    noteJams();
   }
 
   /** The part of a node's time that the callers have lately asked for. */
@@ -298,7 +305,6 @@ public final class FairShare {
         sendPiece(next, room(next, Math.max(1, rivals)));
       }
       requests.stream().limit(1).forEach(this::noteCrowding);
-      noteJam(caller.getKey(), requests);
       rivals -= paced.contains(caller.getKey()) ? 0 : 1;
     }
     waiting.values().removeIf(Queue::isEmpty);
@@ -307,12 +313,19 @@ public final class FairShare {
     reviewSoon();
   }
 
-  private void noteJam(Account line, Queue<Submission> requests) {
+  /** Idle nodes excuse a long line, unless it is the log that has lately been short. */
+  private void noteJams() {
     long now = loop.nowMillis();
-    boolean isLong =
-        requests.stream().anyMatch(each -> now - each.beganMillis() >= FRESH_MILLIS)
-            && !(allowance.hasIdleTime() && logTakes(requests.element()));
-    line.jammedSinceMillis = isLong ? Math.min(now, line.jammedSinceMillis) : Long.MAX_VALUE;
+    logShortUntilMillis = holds.contains(Hold.LOG) ? now + FRESH_MILLIS : logShortUntilMillis;
+    Set<Account> late = new HashSet<>();
+    if (!allowance.hasIdleTime() || now < logShortUntilMillis) {
+      waiting.values().stream()
+          .flatMap(Queue::stream)
+          .filter(each -> now - each.beganMillis() >= FRESH_MILLIS)
+          .forEach(each -> late.add(each.account().writer()));
+    }
+    jammedSinceMillis.keySet().retainAll(late);
+    late.forEach(writer -> jammedSinceMillis.putIfAbsent(writer, now));
   }
 
   private boolean isPaced(Submission request) {
@@ -339,16 +352,19 @@ public final class FairShare {
   }
 
   /**
-   * Posts that are being refused anyway wait only briefly. Or they would fill their client's
-   * connections, and the rest would queue there, to come long after the overload has ended.
+   * Posts and withdrawals that are being refused anyway wait only briefly. Or they would fill their
+   * client's connections, and the rest would queue there, to come long after the overload has
+   * ended.
    */
   private long patienceMillis(Submission request) {
-    if (request.purpose() != Purpose.POSTING) {
+    Account line = lineOf(request);
+    long now = loop.nowMillis();
+    if (request.purpose() == Purpose.SUBSCRIBING || !line.answersForWriter()) {
       return PATIENCE_MILLIS;
-    } else if (request.account().isBeingRefused(loop.nowMillis())) {
+    } else if (line.isBeingRefused(now)) {
       return SHED_MILLIS;
     }
-    boolean isJammed = lineOf(request).jammedSinceMillis <= loop.nowMillis() - FRESH_MILLIS;
+    boolean isJammed = now - jammedSinceMillis.getOrDefault(line.writer(), now) >= FRESH_MILLIS;
     return isJammed ? FRESH_MILLIS : PATIENCE_MILLIS;
   }
 

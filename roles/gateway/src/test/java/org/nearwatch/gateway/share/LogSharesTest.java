@@ -56,6 +56,30 @@ class LogSharesTest {
     assertThat(posts.refused).isZero();
   }
 
+  /** The posts that get in are no more than have lately got in freely, so none looks greedy. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void withdrawalsAndPostsAtTheirUsualRateAreRefusedQuicklyToo(boolean hasKey) {
+    Poster posts = postsForASmallLog().steadily(CAPACITY * 9 / 10);
+    Poster withdrawals = pipeline.withdrawer(0.001).steadily(0);
+    withdrawals.caller = posts.caller;
+    if (!hasKey) {
+      posts.withoutKey();
+      withdrawals.withoutKey();
+    }
+    pipeline.run(20);
+    pipeline.logBytesASecond /= 4;
+    withdrawals.aSecond = CAPACITY;
+    pipeline.run(8);
+    posts.forget();
+    withdrawals.forget();
+
+    pipeline.run(10);
+
+    assertThat(posts.worstRefusalMillis).isBetween(1L, 1100L);
+    assertThat(withdrawals.worstRefusalMillis).isBetween(1L, 1100L);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aFloodOfBytesLeavesOthersTheirWayToTheLog(boolean hasKeys) {
