@@ -3,6 +3,8 @@
 **Problem.** At full size (100 million posts, 12 store nodes of 4 cores, 4 shards) a million sleepers that were watched at once took 112, 160 and 270 s to wake, in three runs. The aim was 45 s, with everybody else within 2 s.
 
 **Result.** With the changes below, but for the last line's read and the read of one byte, they woke in **44 s**, in one run (663a82a0). That meets the aim with no margin. From one shard's cost I had expected 20 to 30 s.
+The store made 24,300 fills a second on 27 cores, so a wake cost it 1.1 ms with its bodies, and 14.5 cores were idle. **It still had 32,000 major faults a second**, a quarter of the first run's worst. The counters do not say whether
+that build's marking kept too little, or the files did not fit beside the heap. Matchers' loops were 56% busy.
 
 **How I knew where to look.** The run of 112 s had counters and profiles. In its first 32 s the store made 1,300 fills a second, with 126,000 major faults a second, 9 cores in the kernel and 8 waiting for disks. Then it made 15,000 on 23.5 cores,
 still with 60,000 faults. Of the searching threads' samples, 56% were in the read of a record. Matchers, gateways and the log were two thirds idle.
