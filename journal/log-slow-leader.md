@@ -74,6 +74,10 @@ I first chose one minute, which would have allowed three hand-overs a minute for
 One pause of the collector stays in the sums for nearly 2 s, so the follower must now be quicker throughout 2 s.
 
 **What the times do not show.** A slow link, or Raft's starved threads, leave the loop's time as it was. So may a busy rival on the same core, since the scheduler favours a thread that mostly sleeps: with the step `hinder`, the leader took 9 ns beside followers that took 10 to 23.
-For those, a leader that was on time and has then been late for 10 s lets a follower try that is not much slower. An heir that is never on time does not pass the lead on for that, so it happens once.
+For those, a leader that was on time and has then been late for 10 s lets a follower try that is no slower. An heir that is never on time does not pass the lead on for that, so it happens once.
+
+**I forgot the disk, and real machines showed it.** At full size one log node had a bad disk, and had given up the lead for it. Six minutes later a late leader handed the lead back to it, since it applied entries well and had caught up just then.
+It kept the lead for 15 s, and acknowledgements took 9 s. The rule for a bad disk wants one wait of 250 ms, and an heir that is never on time gets no trial.
+So each node now also reports how long entries wait for its disk (`SyncWait`). A follower with 20 ms more is no heir, and one with 20 ms less is, unless it applies much more slowly. That was tested in the model only.
 
 A leader with half its cores that still answers on time stays. A hand-over would cost more than it does.

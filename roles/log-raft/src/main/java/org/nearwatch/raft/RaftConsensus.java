@@ -193,6 +193,7 @@ final class RaftConsensus implements Consensus {
     status.figure("raft_term", running == null ? 0 : running.ratis().term());
     status.figure("raft_at_gate", atGate == null ? 0 : 1);
     status.figure("raft_starts_total", starts);
+    status.figure(Signal.FEED_SYNC_WAIT_MILLIS, running == null ? 0 : running.syncWaitMillis());
     Stream.of(
             held,
             droppedOrder,

@@ -64,6 +64,7 @@ final class Running {
   private final UnreachedPeers unreached = new UnreachedPeers();
   private final ConditionTimer unsynced = new ConditionTimer(LONGEST_POLL_MILLIS);
   private final ConditionTimer heldUp = new ConditionTimer(LONGEST_POLL_MILLIS);
+  private final SyncWait syncWait = new SyncWait(LONGEST_POLL_MILLIS);
   private FeedSpan feed = FeedSpan.NONE;
   private long doubts;
   private long awaitedIndex = -1;
@@ -292,6 +293,7 @@ final class Running {
     boolean late = !ratis.hasSynced(Math.min(awaitedIndex, latest));
     awaitedIndex = late ? awaitedIndex : latest;
     unsynced.note(late, now);
+    syncWait.look(end.index(), ratis::hasSynced, now);
     heldUp.note(ratis.relay().isHeldUp(), now);
     heirs.mark(end.index(), appliedIndex(), now);
   }
@@ -317,6 +319,10 @@ final class Running {
       explained = false;
     }
     lookedAtMillis = now;
+  }
+
+  double syncWaitMillis() {
+    return syncWait.millis();
   }
 
   boolean isSlow() {

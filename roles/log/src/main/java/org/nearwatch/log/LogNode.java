@@ -118,7 +118,9 @@ public final class LogNode implements Node {
     DetourServer.start(env.network(), peers);
     appliedAtMillis = env.loop().nowMillis() - QUIET_MILLIS;
     shedding = new Shedding(env.loop(), spec, self, board, consensus, readers);
-    succession = new Succession(env.loop(), board, otherLogs, this::isLeader, gatherer::waitMillis);
+    succession =
+        new Succession(
+            env.loop(), board, self.name(), otherLogs, this::isLeader, gatherer::waitMillis);
   }
 
   /** Whether it is a full member that hears a leader and keeps up. */

@@ -3,6 +3,7 @@ package org.nearwatch.log;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.PresenceBoard;
 import org.nearwatch.core.cluster.Signal;
@@ -11,6 +12,7 @@ import org.nearwatch.core.io.Loop;
 /**
  * Says to whom a leader that is late should give way. All log nodes apply the same entries at about
  * the same time, so their times for that compare their machines, whatever the load is or has been.
+ * So do their waits for their disks, since no write is committed before the leader has synced it.
  * See journal/log-slow-leader.md.
  */
 final class Succession {
@@ -34,6 +36,9 @@ final class Succession {
   /** Halfway to a machine that has half its time. */
   private static final double MUCH = 1.5;
 
+  /** Between a sound disk and one that takes a tenth of a second for each sync. */
+  private static final double MUCH_SYNC_MILLIS = 20;
+
   private static final long REVIEW_MILLIS = 100;
 
   /** What is left of the sums after a review, so that they cover about a second. */
@@ -41,6 +46,7 @@ final class Succession {
 
   private final Loop loop;
   private final PresenceBoard board;
+  private final String self;
   private final List<String> others;
   private final BooleanSupplier leading;
   private final LongSupplier waitMillis;
@@ -67,11 +73,13 @@ final class Succession {
   Succession(
       Loop loop,
       PresenceBoard board,
+      String self,
       List<String> others,
       BooleanSupplier leading,
       LongSupplier waitMillis) {
     this.loop = loop;
     this.board = board;
+    this.self = self;
     this.others = others;
     this.leading = leading;
     this.waitMillis = waitMillis;
@@ -113,24 +121,46 @@ final class Succession {
     lateMillis = leads && late ? lateMillis + step : 0;
     onTimeMillis = leads && !late ? onTimeMillis + step : 0;
     hasKeptUp = leads && (hasKeptUp || onTimeMillis >= PATIENCE_MILLIS);
-    List<String> quicker = lateMillis > 0 ? quickerThan(nanosPerByte() / MUCH) : List.of();
+    List<String> quicker = lateMillis > 0 ? othersThat(this::isMuchQuicker) : List.of();
     outpacedMillis = quicker.isEmpty() ? 0 : outpacedMillis + step;
     heirs = outpacedMillis >= PATIENCE_MILLIS ? quicker : List.of();
     if (heirs.isEmpty() && hasKeptUp && lateMillis >= TRIAL_MILLIS) {
-      heirs = quickerThan(nanosPerByte() * MUCH);
+      heirs = othersThat(this::isNoSlower);
     }
     nanos *= FADE;
     bytes *= FADE;
   }
 
-  private List<String> quickerThan(double limit) {
-    return others.stream().filter(name -> nanosPerByteOf(name) <= limit).toList();
+  private List<String> othersThat(Predicate<NodeStatus> wanted) {
+    return others.stream()
+        .filter(
+            name -> {
+              NodeStatus status = board.current(name);
+              return status != null && status.ready() && wanted.test(status);
+            })
+        .toList();
   }
 
-  private double nanosPerByteOf(String name) {
-    NodeStatus status = board.current(name);
-    return status == null || !status.ready()
-        ? Double.POSITIVE_INFINITY
-        : status.get(Signal.FEED_APPLY_NANOS_PER_BYTE, Double.POSITIVE_INFINITY);
+  private boolean isMuchQuicker(NodeStatus other) {
+    double longerSync = longerSyncMillis(other);
+    return longerSync < -MUCH_SYNC_MILLIS
+        ? applies(other, MUCH)
+        : longerSync <= MUCH_SYNC_MILLIS && applies(other, 1 / MUCH);
+  }
+
+  private boolean isNoSlower(NodeStatus other) {
+    return longerSyncMillis(other) <= MUCH_SYNC_MILLIS && applies(other, 1);
+  }
+
+  /** Whether it takes at most this multiple of this node's time. */
+  private boolean applies(NodeStatus other, double multiple) {
+    return other.get(Signal.FEED_APPLY_NANOS_PER_BYTE, Double.POSITIVE_INFINITY)
+        <= multiple * nanosPerByte();
+  }
+
+  private double longerSyncMillis(NodeStatus other) {
+    NodeStatus own = board.last(self);
+    return other.get(Signal.FEED_SYNC_WAIT_MILLIS)
+        - (own == null ? 0 : own.get(Signal.FEED_SYNC_WAIT_MILLIS));
   }
 }

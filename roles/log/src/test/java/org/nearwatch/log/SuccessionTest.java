@@ -11,6 +11,7 @@ import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.PresenceBoard;
 import org.nearwatch.core.cluster.PresenceReporter;
 import org.nearwatch.core.cluster.Settings;
+import org.nearwatch.core.cluster.Signal;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.testkit.SimWorld;
 
@@ -26,6 +27,7 @@ class SuccessionTest {
   private long waitMillis;
   private int entryBytes = ENTRY_BYTES;
   private ToDoubleFunction<String> slowness = _ -> 1;
+  private ToDoubleFunction<String> syncWait = _ -> 0;
 
   SuccessionTest() {
     spec.nodes().forEach(this::start);
@@ -82,11 +84,39 @@ class SuccessionTest {
   /** Its link may be what is slow. */
   @Test
   void aLeaderAmongEqualsStaysThroughASurgeAndThenLetsOneOtherTry() {
+    slowness = name -> name.equals(leader) ? 1.1 : 1;
     world.runFor(5000);
     waitMillis = LATE;
     world.runFor(Succession.TRIAL_MILLIS - 500);
     assertThat(handOvers).isEmpty();
     world.runFor(300_000);
+    assertThat(handOvers).hasSize(1);
+  }
+
+  @Test
+  void aNodeWithASlowDiskIsNoHeirHoweverQuicklyItApplies() {
+    slowness = name -> name.equals("log-2") ? 1 : name.equals("log-1") ? 2 : 4;
+    syncWait = name -> name.equals("log-2") ? 75 : 0;
+    world.runFor(5000);
+    waitMillis = LATE;
+    world.runFor(60_000);
+    assertThat(handOvers).isEmpty();
+  }
+
+  @Test
+  void aLeaderWithASlowDiskGivesWayThoughItHasNeverBeenOnTime() {
+    syncWait = name -> name.equals("log-3") ? 0 : 75;
+    waitMillis = LATE;
+    world.runFor(3000);
+    assertThat(handOvers).containsExactly("log-3");
+  }
+
+  @Test
+  void disksThatAreAllSlowKeepNoSlowLeader() {
+    slowness = name -> name.equals("log-1") ? 2 : 1;
+    syncWait = _ -> 75;
+    waitMillis = LATE;
+    world.runFor(3000);
     assertThat(handOvers).hasSize(1);
   }
 
@@ -116,10 +146,18 @@ class SuccessionTest {
         new Succession(
             env.loop(),
             new PresenceBoard(env),
+            name,
             others,
             () -> leader.equals(name),
             () -> waitMillis);
-    PresenceReporter.start(env, spec, node, status -> succession.report(status.ready(true)));
+    PresenceReporter.start(
+        env,
+        spec,
+        node,
+        status -> {
+          status.ready(true).figure(Signal.FEED_SYNC_WAIT_MILLIS, syncWait.applyAsDouble(name));
+          succession.report(status);
+        });
     env.loop()
         .every(
             20,

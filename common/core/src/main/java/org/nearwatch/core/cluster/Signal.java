@@ -38,6 +38,8 @@ public enum Signal {
   FEED_SHEDDING_READERS,
   /** How long it has lately taken to apply entries, by the clock. */
   FEED_APPLY_NANOS_PER_BYTE,
+  /** For how long an entry has lately been found waiting for its disk, on average. */
+  FEED_SYNC_WAIT_MILLIS,
   /** How many groups the plan gives to a matcher that are not live there. */
   COPIES_AWAITED,
   /** How many it keeps only for other matchers to fetch. */
