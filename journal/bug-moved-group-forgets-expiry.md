@@ -6,7 +6,7 @@
 
 **Fix.** `engine snapshot` 6 has their positions. It is written from format level 4, and only by an engine that knows of an expiry.
 
-**What is left.** A group that is rebuilt from the store knows of no earlier expiry, and none knows of more than 16,384. Some bound there must be: an ended subscription leaves nothing on any disk once it is erased, and its id cannot hold an expiry that may be changed. The stream still ends, and only the reason is the general one.
+**What is left.** No group knows of more than 16,384 expiries. One that was rebuilt from the store knew of none, which [is mended](bug-rebuilt-group-forgets-expiry.md). Some bound there must be: an ended subscription leaves nothing on any disk once it is erased, and its id cannot hold an expiry that may be changed. The stream still ends, and only the reason is the general one.
 
 **Later: a stream that was watching.** A group holds 60,000, and one import can give them all one expiry. Those that a watch had yet to be told of could be pushed out by the rest. They are now kept apart until the watch has gone, which its own heap bounds (`OldExpiriesTest`).
 

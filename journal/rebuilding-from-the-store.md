@@ -1,5 +1,7 @@
 # Rebuilding a group from the store
 
+From format level 4 a group [joins at the present](rebuild-joins-at-the-present.md), in place of the pass that is chosen here.
+
 ## The problem
 
 A group whose holders' disks were gone, with the feed trimmed, was lost. So was nearly every group after a forced recovery, since remnants are unsound once posts can leave. Yet the store has every live subscribe and post.

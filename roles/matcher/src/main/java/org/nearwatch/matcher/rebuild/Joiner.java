@@ -19,6 +19,7 @@ import org.nearwatch.core.record.Tick;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.feed.FeedReader;
 import org.nearwatch.feed.FeedWriter;
+import org.nearwatch.feed.Priority;
 import org.nearwatch.feed.Write;
 import org.nearwatch.matcher.disk.FeedMark;
 import org.slf4j.Logger;
@@ -128,7 +129,7 @@ final class Joiner implements FeedReader.Listener {
     return making == null ? Stream.empty() : Stream.of(making.engine);
   }
 
-  /** A group's holders begin at opposite ends, so that each can fetch what the other has made. */
+  /** A group's holders give it different turns, so that each can fetch what the other has made. */
   private void beginNext() {
     if (making != null) {
       making.adoption.close();
@@ -190,7 +191,7 @@ final class Joiner implements FeedReader.Listener {
       return;
     }
     one.hasWritten = true;
-    writer = writer == null ? new FeedWriter(env, logs) : writer;
+    writer = writer == null ? new FeedWriter(env, logs, Priority.OWED) : writer;
     writer.appendAdmitted(
         List.of(new Write(Roll.sleepAll(one.group.id()).toRecord(), null)),
         null,
