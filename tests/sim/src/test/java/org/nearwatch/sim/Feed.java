@@ -94,6 +94,13 @@ final class Feed {
           () -> "post " + post + " came expired, and stays");
     }
     overdue.clear();
+    tick.forEach(
+        (_, data, from, size) -> {
+          if (Roll.isSleepAll(data, from, size)) {
+            trace.count("sleep of all");
+            rebuilt(Records.group(data, from), plan, tick.endPosition());
+          }
+        });
     if (tick.isPlan()) {
       for (Step step : PlanChange.of(tick).steps()) {
         trace.note("plan: " + step.getClass().getSimpleName(), tick.endPosition() + " " + step);
@@ -102,13 +109,18 @@ final class Feed {
         } else if (step instanceof Step.GiveUp loss) {
           giveUp(before, loss, tick.endPosition());
         } else if (step instanceof Step.Rebuild rebuild) {
-          standing().stream()
-              .filter(each -> before.locate(each.key).id() == rebuild.group())
-              .forEach(each -> each.rebuilt(tick.endPosition()));
+          rebuilt(rebuild.group(), before, tick.endPosition());
         }
         stepListeners.forEach(listener -> listener.accept(step));
       }
     }
+  }
+
+  /** A rebuild lasts from its step to the sleep of all at which its last holder joins. */
+  private void rebuilt(int group, Plan having, long position) {
+    standing().stream()
+        .filter(each -> having.locate(each.key).id() == group)
+        .forEach(each -> each.rebuilt(position));
   }
 
   private void giveUp(Plan before, Step.GiveUp loss, long position) {
@@ -202,7 +214,7 @@ final class Feed {
   }
 
   private void called(long position, Roll roll) {
-    sleeps += roll.kind() == RecordKind.SLEEP ? 1 : 0;
+    sleeps += roll.kind() == RecordKind.SLEEP && roll.subscriptions().length > 0 ? 1 : 0;
     for (long each : roll.subscriptions()) {
       if (subscriptions.get(each).searchAt(position).k > 0) {
         subscriptions.get(each).naps.called(position, roll);
@@ -334,7 +346,7 @@ final class Feed {
     }
   }
 
-  /** How many records have put subscriptions to sleep. */
+  /** How many records have put subscriptions to sleep, but for those of rebuilds. */
   long sleeps() {
     return sleeps;
   }

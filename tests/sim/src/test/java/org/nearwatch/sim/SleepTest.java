@@ -104,6 +104,7 @@ class SleepTest {
     assertThat(simulation.feed.plan().awakeUntilMillis())
         .isGreaterThan(simulation.world.wallMillis() + DAY_MILLIS);
     assertThat(simulation.feed.sleeps()).isEqualTo(sleeps);
+    assertThat(asleep(simulation)).isZero();
   }
 
   @Test
