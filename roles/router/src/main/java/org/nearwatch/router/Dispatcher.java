@@ -207,18 +207,26 @@ final class Dispatcher implements TickFetcher.Listener {
   }
 
   /**
-   * Where the replays that readers wait for begin. Older ones are for second copies, and come last.
-   * A pass has only sources or none, so one group of an ask tells.
+   * Where the ticks before the front begin that somebody waits for: those of served copies, or else
+   * of sources. Older ones come last. An ask has mostly one kind of copies, so one group tells.
    */
   private long oldestAwaited() {
+    long oldestOfSource = frontStart();
     for (List<Ask> asks : waiting.headMap(frontStart()).values()) {
       for (Ask ask : asks) {
-        if (ask.groups().length > 0 && coverage.sources.isSource(ask.session(), ask.groups()[0])) {
+        if (ask.groups().length == 0) {
+          continue;
+        }
+        if (ask.session().serves(ask.groups()[0]) && backlog.hasRoomFor(ask.session())) {
           return ask.tick();
+        }
+        if (ask.tick() < oldestOfSource
+            && coverage.sources.isSource(ask.session(), ask.groups()[0])) {
+          oldestOfSource = ask.tick();
         }
       }
     }
-    return frontStart();
+    return oldestOfSource;
   }
 
   /** Answers from the kept ticks of a range, and fetches the first few of the others. */

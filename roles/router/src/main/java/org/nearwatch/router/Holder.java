@@ -17,6 +17,9 @@ final class Holder {
   /** The highest tick that it is known to have applied. */
   long tick;
 
+  /** It has once been at the newest tick, and so is served however far behind it falls. */
+  boolean isServed;
+
   Holder(Session session, int group, long openedAt, int rank) {
     this.session = session;
     this.group = group;

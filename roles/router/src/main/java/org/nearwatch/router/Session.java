@@ -199,6 +199,7 @@ final class Session implements LinkHandler {
       Holder holder = holders.get(group);
       if (holder != null) {
         holder.tick = Math.max(holder.tick, applied);
+        holder.isServed |= coverage.sources.keepsUp(applied);
       }
     }
   }
@@ -221,6 +222,11 @@ final class Session implements LinkHandler {
   /** An ask may name groups that have been closed since. They need nothing. */
   boolean holds(int group) {
     return holders.containsKey(group);
+  }
+
+  boolean serves(int group) {
+    Holder holder = holders.get(group);
+    return holder != null && holder.isServed;
   }
 
   IntSet groups() {

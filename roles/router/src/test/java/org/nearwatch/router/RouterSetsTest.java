@@ -130,6 +130,27 @@ class RouterSetsTest {
   }
 
   @Test
+  void serviceIsBackAsSoonAsTheOtherSetsAreThoughEveryRouterIsCrowdedAtItsStart() {
+    RoutingCluster cluster = start(14, 7);
+    long fullest =
+        cluster.routers.stream()
+            .mapToLong(
+                each -> RouterHeap.OWN.leftBeside(0) - cluster.figure(each, "room_left_bytes"))
+            .max()
+            .orElseThrow();
+    cluster.routers.forEach(router -> cluster.node(router).kill());
+    cluster.world.runFor(3000);
+    for (NodeSpec router : sorted(cluster)) {
+      cluster.startWithHeap(router, 8 * fullest);
+      cluster.play(router.equals(sorted(cluster).getFirst()) ? 1500 : 100);
+    }
+
+    cluster.play(200);
+
+    assertThat(play(cluster, 100)).isLessThan(MOST_LAG_TICKS);
+  }
+
+  @Test
   void aNewRouterMayChangeEverySetAndNoCopyWaitsForThat() throws Plan.RejectedException {
     RoutingCluster cluster = start(12, 4);
     List<NodeSpec> all = new ArrayList<>(cluster.routers);

@@ -18,7 +18,7 @@ class ServedCopiesTest {
     cluster.awaitExact();
     slow.served.add(1);
     slow.held = true;
-    cluster.play(RouteProtocol.LIVE_TICKS + 10);
+    cluster.play(RouteProtocol.LIVE_TICKS + 2 * RouteProtocol.WINDOW_TICKS);
     other.awaitExact();
     long stood = slow.copy(1).tick;
 
