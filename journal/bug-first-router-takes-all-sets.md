@@ -17,4 +17,6 @@ To ask for no more summaries at the share would not do. All are asked for before
 **On real processes**, with all 32 nodes on three crowded cores, no router ended and no table passed 94 MiB. But 30 s after the others were started only seven routers reported, each with 79 to 91 MiB, and a user got no result in the next 15 s.
 So it is not shown that service returns as soon as it should. That needs a run with more cores.
 
+**In the simulation** no such wait is left. Fourteen routers in seven sets, each with room for little more than its own table, start one after the other, so that each is crowded by other sets. Two seconds after the last, all matchers are current (`serviceIsBackAsSoonAsTheOtherSetsAre…`). Nothing had to be changed for that.
+
 **Test.** `RouterSetsTest.theFirstRouterToReturnServesItsOwnSetAndTakesOfOthersOnlyWhatFits`.

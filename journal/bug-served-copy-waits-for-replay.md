@@ -6,6 +6,9 @@
 
 **Fix.** A copy that has once caught up keeps a window of its own. Only those that have never been served replay, and gateways do not wait for those.
 
+Routers had the same fault, which showed only when I made the test's lag longer than a window: the served copy's ticks waited behind the older ones of a source. A router now takes a copy that it has once seen at the newest tick for served, and does its ticks before any replay.
+It does not know that of a copy that is made by a split while its matcher lags, nor after its own restart.
+
 | option | verdict |
 |---|---|
 | Withdraw a copy that falls so far behind | Its watchers would have no copy, and writes would no longer wait for a matcher that is really too slow |

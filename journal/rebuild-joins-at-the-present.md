@@ -42,9 +42,13 @@ A slow survivor would do the same. Now neither waits. A second sleep costs one m
 
 Six matchers, three store nodes and `bench --shape market` on four cores of a machine that other work crowded. Two matchers lose their disks, and two survivors have a fifth of their time for 20 s. One run each.
 
-FIGURES
+| | subscriptions | groups rebuilt | without a copy | awake, before and at most | the longest write, from 15 s after the slow time |
+|---|--:|--:|--:|--:|--:|
+| Before | 1 million | 31 of 100 | 71 s | 55,000 and over 320,000 | 17 s |
+| Now | 1 million | 7 of 103 | 9 s | 55,000 and 76,000 | 36 s |
+| Now | 400,000 | 10 of 102 | 3 s | 23,000 and 32,000 | 0.1 s |
 
-These runs have the spread pairs too, and so rebuild less. It has not been timed alone.
+In the second run the machine's load passed 100, and writes fell off half a minute after the last group was back. So its 36 s say nothing either way. The new runs have the spread pairs too, and so rebuild less.
 
 ## What it costs
 

@@ -21,11 +21,11 @@ With less than twice, three matchers could not be given unequal shares.
 
 | the most that a pair shares | 6 matchers | 18 matchers |
 |---|--:|--:|
-PAIRS
+| Before | 3,390,000 | 3,975,000 |
 | Single moves that keep both loads near their shares | 2,155,000 | 2,495,000 |
 | **Trades**, in which a group of like weight may go the other way | 780,000 | 250,000 |
 
-The trades ended within 1 and 3 minutes, with 143 and 789 moves in all, and the busiest matcher had 1.06 and 1.04 times the mean. Nothing moved in the next seven minutes.
+The trades ended within 1 and 3 minutes, with 143 and 789 moves in all where there had been 85 and 540, and the busiest matcher had 1.06 and 1.04 times the mean. Nothing moved in the next seven minutes.
 
 I had expected single moves to do. But after a few the sender is light and every receiver full, and nothing flows back.
 
