@@ -93,6 +93,9 @@ The rest is by subject: [the whole system](#the-whole-system),
 - [log-headroom](log-headroom.md): The log at 240,000 posts a second, and with 1,000 matchers. **Partly superseded** by [lost-groups](lost-groups.md), for lost groups.
 - [log-tick-length](log-tick-length.md): What the length of a tick costs the log alone. **Partly superseded** by [log-roofline](log-roofline.md), for the default.
 - [speed-tick-length](speed-tick-length.md): What the length of a tick costs from end to end. **Partly superseded** by [log-roofline](log-roofline.md), for the default.
+- [log-credit](log-credit.md): The leader's credit and priorities, against fixed queues.
+- [log-cost-of-edits](log-cost-of-edits.md): What a position of `market` costs the leader.
+- [slices-of-the-feed](slices-of-the-feed.md): A store node is sent only the records of its shards.
 
 ## Backups, forced recovery and upgrades
 
@@ -163,6 +166,7 @@ The rest is by subject: [the whole system](#the-whole-system),
 - [missing-bodies](missing-bodies.md): A body that cannot be read is looked for, and costs no copy.
 - [sleeping-subscriptions](sleeping-subscriptions.md): Unwatched results are not kept up; how copies agree on who is watched; newcomers.
 - [reading-sleepers](reading-sleepers.md): A matcher reads a sleeper from the store's past, and asks how far to wake one.
+- [rebuild-joins-at-the-present](rebuild-joins-at-the-present.md): A rebuilt group begins asleep, and replays nothing.
 
 ## The store
 
@@ -188,6 +192,8 @@ The rest is by subject: [the whole system](#the-whole-system),
 - [store-mending](store-mending.md): Mending a shard from damaged copies.
 - [a-store-with-a-past](a-store-with-a-past.md): A store with a past.
 - [limits-with-a-store](limits-with-a-store.md): Four limits of the fault model, checked against the store.
+- [one-sweeper](one-sweeper.md): One holder sweeps each shard, and an answer waits only for the posts that it names.
+- [mass-wakes](mass-wakes.md): What a million wakes waited for: the page cache, and the number of segments.
 
 ## Alerts and fuller searches
 
@@ -241,6 +247,7 @@ The rest is by subject: [the whole system](#the-whole-system),
 - [undated-tries](undated-tries.md): Why a late try without a date cannot be told from a new write, and why dates are now required.
 - [keyless-writes](keyless-writes.md): How the log withholds a late repeat of a put or withdrawal that has no key.
 - [gateway-warm-up](gateway-warm-up.md): The first try at warming up a restarted gateway. **Superseded** by [gateway-takeover](gateway-takeover.md).
+- [door-by-reports](door-by-reports.md): The door goes by the log's credit and by nodes that say they are cold, and why its prices stayed.
 
 ## Words and posts
 
@@ -269,6 +276,7 @@ The rest is by subject: [the whole system](#the-whole-system),
 - [placement-many-matchers](placement-many-matchers.md): Why 300 matchers had unequal work, and part of why their fan-out was high.
 - [placement-hosts](placement-hosts.md): Keeping a group's copies on different hosts.
 - [zones](zones.md): Zones and hosts as one notion, and what the loss of a zone costs.
+- [spreading-second-holders](spreading-second-holders.md): With a store, no two matchers share much.
 
 ## The JVM
 
@@ -361,6 +369,9 @@ The rest is by subject: [the whole system](#the-whole-system),
 - [market-at-full-size](market-at-full-size.md): What a cluster with a store did with 100 million live posts.
 - [figures-before-0.4](figures-before-0.4.md): Thirty matchers, 240,000 posts a second, all changes and single stages, on earlier builds.
 - [300-matchers-0.4](300-matchers-0.4.md): What 0.4.0 did on 300 real matchers.
+- [market-in-full-0.7](market-in-full-0.7.md): `market` at full size before and after the log's credit and the new rebuild, with faults, and where the time goes.
+- [300-matchers-0.7](300-matchers-0.7.md): The same release on 300 matchers.
+- [timing-the-limits](timing-the-limits.md): A benchmark of slow nodes, an overload and a double loss on one machine.
 
 ## Bugs, one by one
 
@@ -389,6 +400,9 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-two-logs-one-host](bug-two-logs-one-host.md): A cluster was healthy while one host could lose acknowledged writes.
 - [bug-voter-closes-itself](bug-voter-closes-itself.md): A joining log node closed itself just after it had voted.
 - [bug-window-changed-at-upgrade](bug-window-changed-at-upgrade.md): A retry window that changed with the upgrade from 0.1.0 forked the feed. **Superseded** by [upgrade-from-first-release](upgrade-from-first-release.md).
+- [bug-slow-leader-stays](bug-slow-leader-stays.md): A leader that was slow from the start kept the lead.
+- [bug-returning-log-node](bug-returning-log-node.md): A returning log node was sent its entries again and again.
+- [bug-readers-crowd-one-log-node](bug-readers-crowd-one-log-node.md): One follower sent most of the feed.
 
 ### Log nodes: damaged and full disks
 
@@ -551,6 +565,8 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-shed-restart-advises-give-up](bug-shed-restart-advises-give-up.md): After a restart on full disks, `problems` advised giving up sound groups.
 - [bug-surge-after-allowance](bug-surge-after-allowance.md): After a million newcomers, a surge landed on one matcher.
 - [bug-unsubscribed-reads-lost](bug-unsubscribed-reads-lost.md): After `give-up`, ids that had been unsubscribed were told to subscribe again.
+- [bug-served-copy-waits-for-replay](bug-served-copy-waits-for-replay.md): A healthy copy fell into another's replay, and held up all writes.
+- [bug-second-copies-replay-for-minutes](bug-second-copies-replay-for-minutes.md): After a restart, second copies got only the routers' spare time.
 
 ### Nodes that ran out of memory
 
@@ -640,6 +656,8 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-election-reorders-batch](bug-election-reorders-batch.md): A change of leader let the end of a batch overtake its beginning.
 - [bug-keyless-before-finalize](bug-keyless-before-finalize.md): Before a finalize, a keyless repeat could undo a later write.
 - [bug-slow-batch-keeps-old-words](bug-slow-batch-keeps-old-words.md): Posts that were on their way at a finalize kept the old words.
+- [bug-door-blames-callers](bug-door-blames-callers.md): The log's delay was counted against callers.
+- [bug-late-sweeps-stop-fills](bug-late-sweeps-stop-fills.md): Late expiries kept the log slow, and stopped all fills.
 
 ### Streams and changes
 
@@ -817,6 +835,7 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-overdue-after-outage](bug-overdue-after-outage.md): Just after an outage, a relisting alerted nobody, and an expired search was alerted.
 - [bug-stale-clocks-hold-results](bug-stale-clocks-hold-results.md): After two clocks went back, matchers held results for a sweep that was not coming.
 - [bug-slow-clock-trims-alert-feed](bug-slow-clock-trims-alert-feed.md): One slow clock, with a host down, made the log drop all its feed for alerts.
+- [bug-rebuilt-group-forgets-expiry](bug-rebuilt-group-forgets-expiry.md): After a rebuild, an expiry was told as `unsubscribed`.
 
 ### Access
 
