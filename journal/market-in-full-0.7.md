@@ -12,3 +12,8 @@ The cluster is the smallest that holds the data: 12 store nodes of 4 cores, 18 m
 **Do the log's credit, the new door, one sweeper a shard, rebuilds that begin asleep and the kept page cache hold at full size, and through the faults that brought 0.6.0 down?** Each was tried alone, on a few cores or in the simulation.
 The collapses that they answer showed only with 100 million posts, cold pages and uneven hosts. The cluster is the same. After the measured time come the loss of the leader, a gateway and a store node's disk,
 slow machines, two matchers' disks, an overload, and the loss of all machines.
+
+## The question of the third run
+
+**Do the changes that the second run called for hold, and does the gate pass?** They are a door that sheds withdrawals, an heir that is judged by its disk, a credit that tells slow commits from a full queue, slices of the feed,
+a stronger hold on the page cache, and served copies before replays. The slices do nothing with three store nodes, and the rest showed only here. The cluster and the faults are the same, and the seed is new.
