@@ -1,5 +1,6 @@
 package org.nearwatch.sim;
 
+import static java.util.Objects.requireNonNull;
 import static org.nearwatch.sim.Promise.POSITIONS_NEVER_GO_BACK;
 import static org.nearwatch.sim.Promise.POSTS_COME_AND_GO;
 import static org.nearwatch.sim.Promise.RESULTS_ARE_EXACT;
@@ -98,7 +99,11 @@ final class Feed {
         (_, data, from, size) -> {
           if (Roll.isSleepAll(data, from, size)) {
             trace.count("sleep of all");
-            rebuilt(Records.group(data, from), plan, tick.endPosition());
+            int id = Records.group(data, from);
+            RESULTS_ARE_EXACT.require(
+                !plan.groups().containsKey(id) || requireNonNull(plan.groups().get(id)).rebuilt(),
+                () -> "all of group " + id + " were put to sleep with no rebuild");
+            rebuilt(id, plan, tick.endPosition());
           }
         });
     if (tick.isPlan()) {
