@@ -461,7 +461,8 @@ final class BackEnd {
       watchFrom(0);
     }
     await("the writes", history::isQuiet);
-    await("the watcher", () -> watcher.hasReached(history.position()));
+    // A writer that has started anew knows no position until it has written.
+    await("the watcher", () -> watcher.hasReached(Math.max(history.position(), plan.position())));
   }
 
   /** Holds the stream, and every copy on a running matcher, to the brute force. */
