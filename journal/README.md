@@ -567,6 +567,7 @@ Each entry says how the bug was found, its cause, the fix, its test and what it 
 - [bug-unsubscribed-reads-lost](bug-unsubscribed-reads-lost.md): After `give-up`, ids that had been unsubscribed were told to subscribe again.
 - [bug-served-copy-waits-for-replay](bug-served-copy-waits-for-replay.md): A healthy copy fell into another's replay, and held up all writes.
 - [bug-second-copies-replay-for-minutes](bug-second-copies-replay-for-minutes.md): After a restart, second copies got only the routers' spare time.
+- [bug-rebuilt-read-waits-for-wake](bug-rebuilt-read-waits-for-wake.md): After a rebuild, a read took three trips to the store.
 
 ### Nodes that ran out of memory
 

@@ -484,10 +484,15 @@ public final class Engine {
     return judge.usage;
   }
 
-  /** Whether a subscription is here, and is short until somebody watches it. */
-  public boolean isDormant(long subscription) {
+  /**
+   * Whether a subscription is here, and is short until somebody watches it, or has yet to wake. The
+   * store can tell its result in one trip, where a wake takes two.
+   */
+  public boolean isReadFromStore(long subscription) {
     int record = store.subscriptions.find(subscription);
-    return record != Blocks.NONE && judge.reaches.wants.isDormant(page(record), Arena.at(record));
+    return record != Blocks.NONE
+        && (judge.reaches.wants.isDormant(page(record), Arena.at(record))
+            || Subscriptions.isAsleep(page(record), Arena.at(record)));
   }
 
   /** How many subscriptions are asleep. They are short, but not among the {@link #shortCount}. */

@@ -163,7 +163,7 @@ final class FrameWriter {
         return writeRecall(request, recall, fetched);
       }
     }
-    if (request.isRead && request.copy.engine.isDormant(request.subscription)) {
+    if (request.isRead && request.copy.engine.isReadFromStore(request.subscription)) {
       Recalls.Recall recall = request.recalled;
       if (recall == null) {
         return Outcome.DORMANT;
