@@ -84,7 +84,26 @@ class ReachTest {
 
   private static boolean provokes(LinksTarget target, String service, Predicate<String> wanted) {
     return target.seeds().reversed().stream()
-        .anyMatch(seed -> provokes(target, Parts.split(seed, 1), service, wanted));
+        .map(seed -> withoutRefused(target, Parts.split(seed, 1), service))
+        .anyMatch(parts -> provokes(target, parts, service, wanted));
+  }
+
+  /**
+   * A replay drifts, and so refuses some answers to questions that it has not asked. Each closes
+   * its link, and it would be luck whether a later message is heard at all. So they are left out.
+   */
+  private static List<byte[]> withoutRefused(
+      LinksTarget target, List<byte[]> parts, String service) {
+    List<byte[]> kept = new ArrayList<>(parts.subList(0, 1));
+    for (byte[] part : parts.subList(1, parts.size())) {
+      kept.add(part);
+      if (Cue.read(part).service().equals(service)
+          && target.tally(Parts.join(kept)).refusals().stream()
+              .anyMatch(refusal -> refusal.startsWith(service + ": "))) {
+        kept.removeLast();
+      }
+    }
+    return kept;
   }
 
   /** Tries each byte of one message of each length, one higher and one lower, as the last heard. */
