@@ -79,17 +79,26 @@ class SharedHostTest {
   @CsvSource({"a, b, true", "b, a, false"})
   void aNodeThatHasMovedCountsForItsNewHost(String from, String to, boolean takesWrites) {
     start("a", from, "c");
-    NodeSpec leader = log.awaitReady();
-    assertThat(leader).isEqualTo(log.specs().getFirst());
+    electFirst();
     NodeSpec moving = log.specs().get(1);
     world.node(moving.address()).kill();
     log.startOn(moving, to);
     log.awaitReady();
     // Its first report.
     world.runFor(600);
+    assertThat(log.leaders()).containsExactly(log.specs().getFirst());
     world.node(log.addresses().getLast()).kill();
 
     assertThat(takesAWrite()).isEqualTo(takesWrites);
+  }
+
+  /** The model draws its leader, so each other winner is restarted. */
+  private void electFirst() {
+    for (NodeSpec leader; !(leader = log.awaitReady()).equals(log.specs().getFirst()); ) {
+      world.node(leader.address()).kill();
+      log.start(leader);
+    }
+    assertThat(takesAWrite()).isTrue();
   }
 
   private boolean takesAWrite() {
