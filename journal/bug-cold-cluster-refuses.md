@@ -20,4 +20,4 @@ The door also took the time of a cold log for a queue at the matchers.
 
 **Cost.** Results may be 10 s late in a cold cluster, where writes were refused. A load of more than a quarter of a warm node is still held, and refused if the cold nodes cannot take it.
 
-**Tests.** `RestartSharesTest.aColdSpellThatLeavesResultsUnderTenSecondsLateRefusesNobody` and `norIfThoseNeedThreeQuartersOfIt`, which were expected to fail. `aDearFloodDoesNotPassForColdCode` and `aLoadThatNoBillShowsIsUnderFifteenSecondsBehindInARestartToo` bound what it lets in. `WarmUpTest` has the signal.
+**Tests.** `RestartSharesTest.aColdSpellThatLeavesResultsUnderTenSecondsLateRefusesNobody` and `norIfThoseNeedThreeQuartersOfIt`, which were expected to fail. `aDearFloodDoesNotPassForColdCode` and `aLoadThatNoBillShowsIsUnderFifteenSecondsBehindInARestartToo` bound what it lets in. `CompilerWatchTest` has the signal.

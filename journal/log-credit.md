@@ -20,7 +20,7 @@ These are 3 simulated seconds after 4, on seed 7, which was not the one used in 
 | One line, and credit | 100%, 888, 899 | 98%, 732, 737 | 94%, 1,136, 1,178 | 97%, 359, 359 |
 | **Priorities and credit** | 100%, 402, 794 | 98%, 288, 581 | 95%, 647, 1,192 | 96%, 210, 381 |
 
-All rows have writers that keep to their credit, which gateways did not do before. The other rows are the last one with `Credit`'s two results fixed, or with `WaitingRequests` in order of arrival. With `-Dfigures=true` the test prints its figures.
+All rows have writers that keep to their credit, which gateways did not do before. The other rows are the last one with `WriterCredit`'s two results fixed, or with `WaitingRequests` in order of arrival. With `-Dfigures=true` the test prints its figures.
 
 - The old sizes are right for a log of 50 MB/s, and credit gains nothing there. It is the slow log that needs it.
 - Priorities alone gain little. The wait is in what has been proposed, which cannot be reordered.

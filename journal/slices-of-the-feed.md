@@ -22,7 +22,7 @@ In the simulation, eight store nodes with four shards were sent 8.00 times the f
 
 ## What it costs the sender
 
-`Slicer` finds each record's shard once for a tick, and then copies for each reader. On a busy host, with ticks of 1,600 records of 111 bytes on average, three rounds:
+`TickSlicer` finds each record's shard once for a tick, and then copies for each reader. On a busy host, with ticks of 1,600 records of 111 bytes on average, three rounds:
 
 | Readers of one shard in four | ns a position | Bytes a position | Bytes before |
 |---|--:|--:|--:|

@@ -22,7 +22,7 @@ public final class ProcessFigures implements Node {
   /** Well over the 20 ms at which the collector aims, so that its usual pauses do not count. */
   private static final long STALL_MILLIS = 50;
 
-  private final WarmUp warmUp;
+  private final CompilerWatch warmUp;
   private final OperatingSystemMXBean system =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
   private final long machineCores =
@@ -42,7 +42,7 @@ public final class ProcessFigures implements Node {
     this.loop = loop;
     this.folder = folder;
     warmUp =
-        new WarmUp(
+        new CompilerWatch(
             ManagementFactory.getCompilationMXBean()::getTotalCompilationTime, loop.nowMillis());
     probedAtMillis = loop.nowMillis();
     loop.every(PROBE_MILLIS, this::probe);

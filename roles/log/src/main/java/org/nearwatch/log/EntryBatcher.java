@@ -34,8 +34,8 @@ import org.nearwatch.log.WaitingRequests.Place;
 
 /**
  * The writers' door to the log. On the leader it gathers their requests into an entry each tick,
- * and answers them when that entry has been applied and vouched for. Under overload, {@link Credit}
- * keeps its queues short, and {@link WaitingRequests} says who goes first.
+ * and answers them when that entry has been applied and vouched for. Under overload, {@link
+ * WriterCredit} keeps its queues short, and {@link WaitingRequests} says who goes first.
  */
 final class EntryBatcher {
   /*
@@ -116,7 +116,7 @@ final class EntryBatcher {
   /** The writers that have had the runs and gaps of {@link #history}. */
   private final Set<Writer> told = new HashSet<>();
 
-  private final Credit credit = new Credit();
+  private final WriterCredit credit = new WriterCredit();
   private final WaitingRequests<Request> waiting = new WaitingRequests<>();
   private final ArrayDeque<Proposal> proposed = new ArrayDeque<>();
   private Loop.@Nullable Timer timer;
@@ -348,7 +348,7 @@ final class EntryBatcher {
 
   private final class Writer implements LinkHandler {
     final Link link;
-    final Credit.Account account = credit.new Account();
+    final WriterCredit.Account account = credit.new Account();
     private final Place place = new Place();
     private long lastId = StallDetector.NONE;
     private long granted;

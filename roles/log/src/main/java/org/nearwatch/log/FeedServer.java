@@ -32,7 +32,7 @@ public final class FeedServer {
   private final View whole = new View(UnaryOperator.identity());
   private final View outlines = new View(Tick::outline);
   private final View searches = new View(Tick::searches);
-  private final Slicer slicer = new Slicer();
+  private final TickSlicer slicer = new TickSlicer();
 
   /** The message of each slice in turn, since few readers have the same. */
   private final WireWriter sliced = new WireWriter();

@@ -12,7 +12,7 @@ public final class LogHeap {
   private static final long BYTES = RoleHeap.bytes(Role.LOG);
   private static final long MIB = 1 << 20;
 
-  /** Bounds the heap only. It is {@link Credit} that keeps the wait short. */
+  /** Bounds the heap only. It is {@link WriterCredit} that keeps the wait short. */
   static final long WAITING_BYTES = share(16, 4, 48);
 
   /** 160 ms at 360,000 posts a second, which is several round trips with their syncs. */

@@ -16,7 +16,9 @@ import org.nearwatch.core.io.Loop;
  * See journal/log-slow-leader.md.
  */
 final class Succession {
-  /** Several usual answers, and half of what {@link Credit} lets writes wait in a full log. */
+  /**
+   * Several usual answers, and half of what {@link WriterCredit} lets writes wait in a full log.
+   */
   static final long LATE_MILLIS = 150;
 
   /**

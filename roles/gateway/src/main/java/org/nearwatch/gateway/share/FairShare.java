@@ -34,7 +34,7 @@ import org.nearwatch.feed.Write;
  * <p>A request waits here, while others go past, for the log's credit ({@link LogShare}), for its
  * caller's share of the nodes' time ({@link Allowance}), or for what its subscribes will cost later
  * ({@link SubscribePace}, {@link BulkPace}). A large one goes in pieces, in order. What is still
- * waiting when its time is up is refused, with the {@link Hold reason}. Confined to the node's
+ * waiting when its time is up is refused, with the {@link WaitCause reason}. Confined to the node's
  * loop.
  */
 public final class FairShare {
@@ -90,9 +90,9 @@ public final class FairShare {
   private final Set<Account> paced = new HashSet<>();
 
   /** What the first of each line waited for at the last review. */
-  private final Set<Hold> holds = EnumSet.noneOf(Hold.class);
+  private final Set<WaitCause> holds = EnumSet.noneOf(WaitCause.class);
 
-  private final Map<Hold, Long> heldMillis = new EnumMap<>(Hold.class);
+  private final Map<WaitCause, Long> heldMillis = new EnumMap<>(WaitCause.class);
 
   /** For each writer whose line is too long, since when it has been. */
   private final Map<Account, Long> jammedSinceMillis = new HashMap<>();
@@ -201,7 +201,7 @@ public final class FairShare {
         .figure("callers_waiting", waiting.size())
         .figure("requests_held_total", held)
         .figure("unmatched_work_millis", Math.round(ledger.debt()));
-    for (Hold hold : Hold.values()) {
+    for (WaitCause hold : WaitCause.values()) {
       status.figure(hold.figure, heldMillis.getOrDefault(hold, 0L) / 1e3);
     }
   }
@@ -260,13 +260,13 @@ public final class FairShare {
     return logShare.takes(request.account(), request.bytes(), loop.nowMillis());
   }
 
-  private Hold holdOf(Submission held) {
+  private WaitCause holdOf(Submission held) {
     if (isPaced(held)) {
       return pace.holdOf(held.account(), held.rest());
     } else if (bulk.holds(held.subscribes())) {
-      return Hold.COPY;
+      return WaitCause.COPY;
     }
-    return logTakes(held) ? Hold.SHARE : Hold.LOG;
+    return logTakes(held) ? WaitCause.SHARE : WaitCause.LOG;
   }
 
   private void reviewSoon() {
@@ -285,7 +285,7 @@ public final class FairShare {
     List<Map.Entry<Account, Queue<Submission>>> callers = new ArrayList<>(waiting.entrySet());
     callers.sort(
         Comparator.comparingDouble(
-            holds.contains(Hold.LOG)
+            holds.contains(WaitCause.LOG)
                 ? each -> each.getKey().unansweredBytes + each.getValue().element().bytes()
                 : each -> each.getKey().debt()));
     List<Submission> overdue = new ArrayList<>();
@@ -316,7 +316,7 @@ public final class FairShare {
   /** Idle nodes excuse a long line, unless it is the log that has lately been short. */
   private void noteJams() {
     long now = loop.nowMillis();
-    logShortUntilMillis = holds.contains(Hold.LOG) ? now + FRESH_MILLIS : logShortUntilMillis;
+    logShortUntilMillis = holds.contains(WaitCause.LOG) ? now + FRESH_MILLIS : logShortUntilMillis;
     Set<Account> late = new HashSet<>();
     if (!allowance.hasIdleTime() || now < logShortUntilMillis) {
       waiting.values().stream()
@@ -388,7 +388,7 @@ public final class FairShare {
       sendPiece(request, Double.POSITIVE_INFINITY, request.rest().size());
     } else {
       request.account().markRefused(loop.nowMillis());
-      request.end((hasRoom ? Hold.LOG : holdOf(request)).refusal());
+      request.end((hasRoom ? WaitCause.LOG : holdOf(request)).refusal());
     }
   }
 

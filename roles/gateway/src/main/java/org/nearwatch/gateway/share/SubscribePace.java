@@ -176,12 +176,12 @@ final class SubscribePace {
   }
 
   /** Which window is full, for writes that have not all got {@link #room}. */
-  Hold holdOf(Account account, List<Write> writes) {
+  WaitCause holdOf(Account account, List<Write> writes) {
     Entrance entrance = Entrance.of(account, writes);
     Windows windows = byEntrance.get(entrance);
     return windows != null && roomForNewcomers(entrance, windows) < Write.countSearches(writes)
-        ? Hold.POSTS
-        : Hold.FILLS;
+        ? WaitCause.POSTS
+        : WaitCause.FILLS;
   }
 
   private double roomForNewcomers(Entrance entrance, Windows windows) {

@@ -13,7 +13,7 @@ import org.nearwatch.storage.Sharding;
  * Cuts ticks down to {@link Slice}s. The shards of a tick's records are found once for all readers.
  * See journal/slices-of-the-feed.md.
  */
-final class Slicer {
+final class TickSlicer {
   /** For each record of the last tick: its shard, and where it ends in the tick's data. */
   private final IntArrayList shardOf = new IntArrayList();
 

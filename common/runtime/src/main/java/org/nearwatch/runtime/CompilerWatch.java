@@ -6,7 +6,7 @@ import java.util.function.LongSupplier;
  * Tells whether the process's code is still being compiled. Its age would not: one that has been
  * idle for a day is as cold as a new one when its first load comes.
  */
-final class WarmUp {
+final class CompilerWatch {
   /** A warm process compiles for a hundredth of the time, and a cold one for most of it. */
   private static final double COLD_SHARE = 0.1;
 
@@ -21,7 +21,7 @@ final class WarmUp {
   private long untilMillis;
 
   /** {@code compiledMillis} gives the time that the compilers have spent so far. */
-  WarmUp(LongSupplier compiledMillis, long nowMillis) {
+  CompilerWatch(LongSupplier compiledMillis, long nowMillis) {
     this.compiledMillis = compiledMillis;
     sample = compiledMillis.getAsLong();
     sampledAtMillis = nowMillis;

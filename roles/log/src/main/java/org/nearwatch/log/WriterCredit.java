@@ -7,7 +7,7 @@ import org.nearwatch.feed.WriteProtocol;
  * has lately answered, so each queue holds a fixed time's worth however fast the log is. While the
  * log has room, answers come sooner than that time, and both grow. See journal/log-credit.md.
  */
-final class Credit {
+final class WriterCredit {
   /** What the proposals may hold beyond two bare commits. Commits on a busy host vary so much. */
   private static final long SLACK_MILLIS = 200;
 

@@ -5,7 +5,7 @@ import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Outcome.Status;
 
 /** What a request waits for, and what its caller is told if it waits too long. */
-enum Hold {
+enum WaitCause {
   SHARE("this caller's writes are coming faster than its share of the cluster can match them"),
   LOG("writes are coming faster than the log can store them"),
   COPY("subscribes are coming faster than the slowest copy of some group can take them"),
@@ -15,7 +15,7 @@ enum Hold {
   private final String why;
   final String figure = "held_for_" + name().toLowerCase(Locale.ROOT) + "_seconds_total";
 
-  Hold(String why) {
+  WaitCause(String why) {
     this.why = why;
   }
 

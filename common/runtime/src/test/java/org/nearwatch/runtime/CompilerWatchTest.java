@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-class WarmUpTest {
+class CompilerWatchTest {
   private long compiledMillis = 700;
   private long nowMillis;
-  private final WarmUp warmUp = new WarmUp(() -> compiledMillis, nowMillis);
+  private final CompilerWatch warmUp = new CompilerWatch(() -> compiledMillis, nowMillis);
 
   @Test
   void aProcessIsColdAtItsStartAndAgainWhenItsFirstLoadComes() {
