@@ -94,9 +94,11 @@ class SharedHostTest {
 
   /** The model draws its leader, so each other winner is restarted. */
   private void electFirst() {
-    for (NodeSpec leader; !(leader = log.awaitReady()).equals(log.specs().getFirst()); ) {
+    NodeSpec leader = log.awaitReady();
+    for (int draw = 0; draw < 50 && !leader.equals(log.specs().getFirst()); draw++) {
       world.node(leader.address()).kill();
       log.start(leader);
+      leader = log.awaitReady();
     }
     assertThat(takesAWrite()).isTrue();
   }
