@@ -33,7 +33,7 @@ Read the [architecture](../docs/architecture.md) first. These entries give the r
 | How is a cluster upgraded while it serves? | The plan has one format level, which the operator raises | [upgrades-in-turn](upgrades-in-turn.md) |
 | How does it run as one process? | With the same nodes, and a log that needs no Raft | [single-server](single-server.md) |
 | Why believe the figures and the promises? | The load generator checks its answers, and clients' records are checked under faults | [bench-method](bench-method.md), [promises-checked](promises-checked.md) |
-| What limits its speed? | Measured phase by phase, beside what the hardware could do | [where-the-time-goes](where-the-time-goes.md) |
+| What limits its speed? | Measured phase by phase, beside what the hardware could do | [market-in-full-0.7](market-in-full-0.7.md), [where-the-time-goes](where-the-time-goes.md) |
 
 The rest is by subject: [the whole system](#the-whole-system),
 [the log's safety](#the-log-safety),
@@ -336,6 +336,7 @@ The rest is by subject: [the whole system](#the-whole-system),
 - [changes-test-missed-merges](changes-test-missed-merges.md): A test waited for a merge that had left the list of events.
 - [late-feed-guard](late-feed-guard.md): A test that demanded lateness at one instant.
 - [upgrade-test-and-old-changes](upgrade-test-and-old-changes.md): The upgrade from 0.4.0 failed one check, for a bug of that release.
+- [tests-that-hung-on-timing](tests-that-hung-on-timing.md): Three tests that a shift of the seeds showed to be wrong, and one loosening of the model.
 
 ## Measuring
 

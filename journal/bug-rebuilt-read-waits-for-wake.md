@@ -11,4 +11,7 @@ The other way was to widen a watched sleeper to the whole world at once, and so 
 
 **Cost.** Such a read is one more question to the store, and no longer moves its result to the head of the wakes. A watch's first result after a rebuild still takes the three trips.
 
+A reviewer found two more costs by reading, and neither is mended. While the store's queue of reads is slow, such a read is retried and may get 503, where it could have waited for its wake. And if the wake lands during the question,
+the answer is thrown away, and the read waits for the fill.
+
 **Test.** That test, unchanged. The same run showed a race in the matchers' own test rig. After the log had gone back, it waited for position 0, and so could check a stream that had no result yet. It now waits for the plan's position too.

@@ -25,3 +25,24 @@ Three runs each, with seed 401 and `PLAIN=1`, on a quiet machine of 32 cores. Th
 [The door](door-by-reports.md) never shed withdrawals, nor keyless posts at their usual rate, so they filled the bench's 256 connections, and everything else waited behind them.
 
 The bench drops only posts that get 429. It sends withdrawals again until they are stored, and at five times the rate those alone are about all that this log can take. So the longest wait includes a backlog that no door can remove.
+
+## With the later door
+
+Commit fda73ab5 sheds withdrawals too. The same three runs gave:
+
+| | fda73ab5 |
+|---|--:|
+| Any slow node | 0.3 / 0.4; 0.1 / 0.2; 0.1 / 0.2 |
+| The overload | 27 / 27; 23 / 23; 23 / 22 |
+| Seconds from its end until no wait is over 1 s | 16; 17; 18 |
+| The double loss | 0.2 / 0.5; 0.4 / 0.4; 0.5 / 0.5 |
+
+**So the overload still misses its aim here**, though the door's model meets it. 400 to 620 batches were refused, and the median wait still grew by 2 s in every 5. Where they wait was not traced: the bench's own backlog of withdrawals and
+the gateway's lookups are both outside the door.
+
+## The one-machine `market`, in turn with 0.6.0
+
+Both builds ran under fda73ab5's bench, with seed 409. The figures are in the [manual](../docs/performance.md#with-a-store). Each passed one run of three, and the ranges overlap, so **no gain is shown there** but in the log, whose processor time fell from
+46 to 47 s to 40 to 44. The surge fills that machine's cores, and nothing here made it cheaper.
+
+No change was timed by itself on quiet cores. Each one's own figures are from a model, a simulation or a microbenchmark, and are in its entry.
