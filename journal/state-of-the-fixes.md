@@ -75,7 +75,7 @@ The figures at full size are from [one run](market-in-full-0.7.md) of fda73ab5, 
 | `market` on one machine passes every run, with 300 ms and 0.8 of the CPU | 1 of 3; 761, 1,155 and 818 ms | **Missed:** 1 of 3; 1,305, 836 and 241 ms; 0.99 of the CPU |
 | A million sleepers wake in 45 s, and others stay within 2 s | 270 s | **Met:** 36 s. The bench has no others then, so that half is not measured |
 | The leader spends 2 µs on a position | 4.5 | **Missed:** 3.4 |
-| With no store, one machine is no worse | | Not measured |
+| With no store, one machine is no worse | 231, 91 and 99 ms | **Met:** 98, 98 and 87 ms, on as much CPU |
 | 300 matchers pass their gate, with a fan-out of 12 and a balance of 1.2 | Failed twice. [A later build](300-matchers-0.6.md) passed once | **[Failed](300-matchers-0.7.md)** beside starved gateways, and a regression is not ruled out. 10.4; 1.20 |
 | Writes wait 1 s and changes 2 s for a lost leader; gateway; store node | 7.9 / 15; 1.9 / 2.6; 0.9 / 1.0 | **Met:** 0.5 / 0.5; 0.8 / 1.4; 0.3 / 0.7 |
 | 2 s when two matchers lose their disks | 158 s | **Met:** 1.2 / 1.0 |
